@@ -32,4 +32,4 @@ The tester's script, with four gaps and three rotations under load, then passed 
 ## What remains
 
 The limit is 8.6 million blocks: 60 hours beyond `retention_s` at 40 blocks/s, and 100 days in an idle log. The fetch takes one round trip per 256 heights, and was not timed at that size.
-The summaries of a gap have one copy per archive. `client_verifies_the_blocks_below_a_gap_whose_summaries_no_member_has` is the expected failure.
+The summaries of a gap have one copy per archive. For members, [pins](gap-pins.md) have since lifted the limit.

@@ -2,15 +2,18 @@
 //!
 //! Invariant: if a certificate has a quorum, or more than `f` attesters, only with such keys, the client accepts its
 //! summary only with further evidence that the block is final. Either `f + 1` current members return the summary, or, for
-//! history that a quorum has pruned, a chain of summaries leads from it to the epoch's closing block or to a distant
-//! descendant that a correct member has attested. Each part of that chain may come from any member or follower.
-//! Bound: one call per member for each such certificate, and one `request_timeout` for the chain. Memory: `MAX_ANCESTORS` digests.
+//! history that a quorum has pruned, a chain of summaries leads from it to the epoch's closing block, to a distant
+//! descendant that a correct member has attested, or to one whose digest `f + 1` current members have pinned. Each part of
+//! that chain may come from any member or follower.
+//! Bound: two calls per member for each such certificate, and one `request_timeout` for the chain. Memory: `MAX_ANCESTORS` digests.
 //! A query or subscription repeats an attempt that has extended the chain, so other replicas are asked in between.
 
-use std::{sync::atomic::Ordering, task::Poll};
+use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering, task::Poll};
 
 use rand::seq::SliceRandom;
-use stockade_types::{BlockProof, Certificate, DeliverySummary, Digest, EpochChain, ReplicaId};
+use stockade_types::{
+    BlockProof, Certificate, DeliverySummary, Digest, EpochChain, ReplicaId, get_pinned_window,
+};
 use tokio::task::JoinSet;
 
 use crate::{
@@ -33,6 +36,32 @@ enum Confirmation {
     /// A quorum has either returned or pruned the block.
     Pruned,
     Unconfirmed,
+}
+
+/// How many members have returned each pinned digest.
+struct DigestTally {
+    required: usize,
+    counts: BTreeMap<(u64, Digest), usize>,
+}
+
+impl DigestTally {
+    fn add_response(&mut self, response: proto::PinnedDigests, heights: &Range<u64>) {
+        let digests = response.summary_digests.into_iter().take(proto::MAX_PINNED_DIGESTS);
+        for (height, digest) in digests.filter(|(height, _)| heights.contains(height)) {
+            if let Ok(digest) = digest[..].try_into() {
+                *self.counts.entry((height, Digest(digest))).or_default() += 1;
+            }
+        }
+    }
+
+    /// Returns the lowest one that has the required count with `open_count` further responses.
+    fn find_lowest(&self, open_count: usize) -> Option<(&(u64, Digest), &usize)> {
+        self.counts.iter().find(|(_, count)| *count + open_count >= self.required)
+    }
+
+    fn is_decided(&self, open_count: usize) -> bool {
+        open_count < self.required && self.find_lowest(open_count) == self.find_lowest(0)
+    }
 }
 
 fn report_broken_chain(replica: ReplicaId, height: u64) -> ReplicaFailure {
@@ -187,7 +216,58 @@ impl Group {
             Vec::from_iter(members.chain(self.list_followers()).filter(|&other| other != replica));
         sources.shuffle(&mut rand::rng());
         sources.insert(0, replica);
+        let ancestor_height = self.find_closing_ancestor(closing, summary.height).0;
+        if let Some((height, digest)) = self.fetch_pinned_digest(summary.height..ancestor_height).await {
+            // The members have the summaries of that window, and only the block's holder may have the earlier ones.
+            let first_height = summary.height.max(*get_pinned_window(height).start());
+            if let Ok(summaries) = self.fetch_ancestors(&mut sources, first_height, (height, digest)).await {
+                self.insert_closing_ancestor(closing, height, digest);
+                self.insert_closing_ancestor(closing, first_height, summaries[0].compute_digest());
+            }
+        }
         self.check_closing_ancestor(&mut sources, closing, summary).await.ok()
+    }
+
+    /// Returns the lowest height among `heights` for which `f + 1` members have pinned one digest, with that digest.
+    async fn fetch_pinned_digest(&self, heights: Range<u64>) -> Option<(u64, Digest)> {
+        let (membership, mut calls) = (self.get_membership(), JoinSet::new());
+        for member in membership.members.iter().filter(|_| !heights.is_empty()) {
+            let Ok(mut stub) = self.get_connection(member).map(|connection| connection.stub.clone()) else {
+                continue;
+            };
+            let request = proto::BlockRequest { height: heights.start, allow_stale: self.config.allow_stale };
+            calls.spawn(async move { stub.get_pinned_digests(request).await });
+        }
+        let mut tally = DigestTally { required: membership.thresholds.one_honest, counts: BTreeMap::new() };
+        // The last `f` members may be silent.
+        let get_timeout = |open_count| match open_count < membership.thresholds.one_honest {
+            true => self.config.request_timeout / SOURCES_PER_TIMEOUT,
+            false => self.config.request_timeout,
+        };
+        let started_at = tokio::time::Instant::now();
+        while !tally.is_decided(calls.len())
+            && let Ok(Some(result)) =
+                tokio::time::timeout_at(started_at + get_timeout(calls.len()), calls.join_next()).await
+        {
+            if let Ok(Ok(response)) = result {
+                tally.add_response(response.into_inner(), &heights);
+            }
+        }
+        tally.find_lowest(0).map(|(&pinned, _)| pinned)
+    }
+
+    fn insert_closing_ancestor(&self, closing: &Certificate, height: u64, digest: Digest) {
+        let (mut ancestors, mut is_kept) = (lock(&self.closing_ancestors), false);
+        if ancestors.range((closing.summary, 0)..=(closing.summary, height)).next().is_none() {
+            self.new_range_count.fetch_add(1, Ordering::Relaxed);
+        }
+        if ancestors.len() >= MAX_ANCESTORS {
+            ancestors.retain(|_, _| {
+                is_kept = !is_kept;
+                is_kept
+            });
+        }
+        ancestors.insert((closing.summary, height), digest);
     }
 
     /// Returns the height and the digest of the lowest summary from `min_height` on that is known to lead to `closing`.
@@ -210,17 +290,7 @@ impl Group {
             let summaries = self.fetch_ancestors(sources, height, (proven_height, proven_digest)).await?;
             (proven_height, proven_digest) = (height, summaries[0].compute_digest());
             if height > summary.height {
-                let (mut ancestors, mut is_kept) = (lock(&self.closing_ancestors), false);
-                if ancestors.range((closing.summary, 0)..=(closing.summary, height)).next().is_none() {
-                    self.new_range_count.fetch_add(1, Ordering::Relaxed);
-                }
-                if ancestors.len() >= MAX_ANCESTORS {
-                    ancestors.retain(|_, _| {
-                        is_kept = !is_kept;
-                        is_kept
-                    });
-                }
-                ancestors.insert((closing.summary, height), proven_digest);
+                self.insert_closing_ancestor(closing, height, proven_digest);
             }
         }
         Ok(proven_digest == summary.compute_digest())
@@ -266,6 +336,22 @@ impl Group {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pinned_digest_needs_f_plus_one_members_and_waits_only_for_a_lower_one() {
+        let mut tally = DigestTally { required: 3, counts: BTreeMap::new() };
+        let mut add_response = |digests: &[(u64, u8)], open_count| {
+            let digests = digests.iter().map(|&(height, byte)| (height, vec![byte; 32].into()));
+            tally.add_response(proto::PinnedDigests { summary_digests: digests.collect() }, &(100..1_000));
+            (tally.is_decided(open_count), tally.find_lowest(0).map(|(pinned, _)| pinned.0))
+        };
+        let (hostile, correct) = ([(99, 1), (200, 9), (256, 9), (512, 2)], [(99, 1), (256, 1), (512, 2)]);
+        assert_eq!([6, 5].map(|open_count| add_response(&hostile, open_count)), [(false, None); 2]);
+        assert_eq!(add_response(&correct, 4), (false, Some(512)));
+        assert_eq!(add_response(&correct, 3), (false, Some(512)));
+        assert_eq!(add_response(&correct, 2).1, Some(256));
+        assert_eq!(add_response(&correct, 0), (true, Some(256)));
+    }
 
     #[test]
     fn accepts_uncertified_summaries_only_if_they_are_linked() {

@@ -22,6 +22,8 @@ pub const ERROR_CODE_HEADER: &str = "stockade-error-code";
 pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 10);
 /// The default limit of gRPC libraries.
 pub const MAX_RESPONSE_BYTES: usize = 4 << 20;
+/// In one [`PinnedDigests`].
+pub const MAX_PINNED_DIGESTS: usize = 64;
 /// The highest `descendant_count` that `GetBlockRange` serves.
 pub const MAX_DESCENDANT_COUNT: u32 = 1024;
 pub const MAX_BATCH_SUBMISSIONS: usize = 4096;

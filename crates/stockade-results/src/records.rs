@@ -211,7 +211,7 @@ impl<T: Record> RecordStore<T> {
     pub fn add_records(&self, added: &[Arc<T>]) -> io::Result<()> {
         let Some(heights) = added.first().and_then(|first| first.find_heights()) else { return Ok(()) };
         let first_height = get_window_start(T::SPAN_BLOCKS, *heights.start());
-        let (previous, path) = (self.load_file(first_height)?, self.get_path(first_height));
+        let previous = self.load_file(first_height)?;
         let mut records = previous.records.clone();
         for record in added {
             if !records.iter().any(|stored| stored.supersedes(record)) {
@@ -219,6 +219,25 @@ impl<T: Record> RecordStore<T> {
                 records.push(record.clone());
             }
         }
+        self.write_records(first_height, &previous, records)
+    }
+
+    /// Durably deletes the records of the file from `first_height` that `is_kept` rejects, and the file if none remains.
+    pub fn retain_records(&self, first_height: u64, is_kept: impl Fn(&T) -> bool) -> io::Result<()> {
+        let previous = self.load_file(first_height)?;
+        match Vec::from_iter(previous.records.iter().filter(|record| is_kept(record)).cloned()) {
+            records if records.is_empty() => self.delete_file(first_height),
+            records => self.write_records(first_height, &previous, records),
+        }
+    }
+
+    fn write_records(
+        &self,
+        first_height: u64,
+        previous: &FileContent<T>,
+        records: Vec<Arc<T>>,
+    ) -> io::Result<()> {
+        let path = self.get_path(first_height);
         let encode_records = |records: &[Arc<T>]| {
             Vec::from_iter(records.iter().flat_map(|record| files::encode_record(record, first_height)))
         };
@@ -251,11 +270,13 @@ impl<T: Record> RecordStore<T> {
 
     /// Deletes the files that have only blocks below `height`.
     pub fn prune_below(&self, height: u64) -> io::Result<()> {
-        for first_height in self.list_spans_below(height).iter().map(RangeInclusive::start) {
-            files::delete_file(&self.get_path(*first_height))?;
-            self.file_sizes.lock().remove(first_height);
-            self.cache.lock().retain(|(cached_height, _)| cached_height != first_height);
-        }
+        self.list_spans_below(height).iter().try_for_each(|span| self.delete_file(*span.start()))
+    }
+
+    fn delete_file(&self, first_height: u64) -> io::Result<()> {
+        files::delete_file(&self.get_path(first_height))?;
+        self.file_sizes.lock().remove(&first_height);
+        self.cache.lock().retain(|(cached_height, _)| *cached_height != first_height);
         Ok(())
     }
 }

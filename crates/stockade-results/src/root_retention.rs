@@ -4,7 +4,7 @@ use std::{io, ops::RangeInclusive};
 
 use stockade_types::is_bug_planted;
 
-use crate::{ResultProver, certificates::iter_windows, valid_roots::ValidRoots};
+use crate::{ResultProver, certificates::iter_windows, roots::KeptRoots, valid_roots::ValidRoots};
 
 impl ResultProver {
     /// Keeps the roots of the stored results in `window` that have a certificate. Returns whether any results are stored.
@@ -34,17 +34,25 @@ impl ResultProver {
         Ok(())
     }
 
-    /// Frees the roots of single blocks below `height`, which is at most the store's pruned height. Their windows keep
-    /// their statements.
+    /// Frees the roots of single blocks below `height`, which is at most the store's pruned height, except the pinned ones.
+    /// Their windows keep their statements.
     pub fn prune_roots_below(&self, height: u64) -> io::Result<()> {
-        let spans = self.store.roots.roots.list_spans_below(height);
-        let Some(valid) = (!spans.is_empty()).then(|| self.get_valid_roots()).flatten() else {
-            return Ok(());
+        let store = &self.store.roots;
+        let list_spans = || (store.roots.list_spans_below(height), store.pinned_heights.lock().clone());
+        let listing = list_spans();
+        let is_due = !listing.0.is_empty() && listing != *store.pinned_spans.lock();
+        let Some(valid) = is_due.then(|| self.get_valid_roots()).flatten() else { return Ok(()) };
+        let (spans, pinned_heights) = listing;
+        let is_pinned = |kept: &KeptRoots| {
+            kept.blocks.iter().any(|block| pinned_heights.contains_height(block.height))
+                && !is_bug_planted("pinned_roots_are_pruned")
         };
-        for window in spans.into_iter().flat_map(iter_windows) {
-            valid.record_statement(&window, height)?;
+        for span in spans {
+            iter_windows(span.clone()).try_for_each(|window| valid.record_statement(&window, height))?;
+            let _insertion = self.store.insertion_lock.lock();
+            store.roots.retain_records(*span.start(), is_pinned)?;
         }
-        let _insertion = self.store.insertion_lock.lock();
-        self.store.roots.roots.prune_below(height)
+        *store.pinned_spans.lock() = (list_spans().0, pinned_heights);
+        Ok(())
     }
 }

@@ -16,6 +16,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use stockade_types::{BlockResults, Digest, HeightRanges, ResultStatement};
 
 use crate::{
@@ -78,6 +79,10 @@ pub(crate) fn count_withdrawn_heights(withdrawn_heights: &HeightRanges, height: 
 pub(crate) struct RootStore {
     pub roots: RecordStore<KeptRoots>,
     pub statements: RecordStore<KeptStatement>,
+    /// See [`crate::ResultStore::set_pinned_heights`].
+    pub pinned_heights: Mutex<HeightRanges>,
+    /// The files of roots that the last pruning has left for pinned heights, and those heights.
+    pub pinned_spans: Mutex<(Vec<RangeInclusive<u64>>, HeightRanges)>,
     compared_height_path: PathBuf,
 }
 
@@ -86,6 +91,8 @@ impl RootStore {
         Ok(Self {
             roots: RecordStore::open(directory)?,
             statements: RecordStore::open(directory)?,
+            pinned_heights: Mutex::default(),
+            pinned_spans: Mutex::default(),
             compared_height_path: directory.join("compared.height"),
         })
     }

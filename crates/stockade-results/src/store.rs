@@ -114,6 +114,11 @@ impl ResultStore {
         !self.roots.is_empty()
     }
 
+    /// Sets the heights whose roots are never pruned, and are fetched if they are missing. See [`stockade_types::GapPins`].
+    pub fn set_pinned_heights(&self, heights: HeightRanges) {
+        *self.roots.pinned_heights.lock() = heights;
+    }
+
     /// Returns the greatest height at which results are appended, or 0.
     pub fn get_last_height(&self) -> u64 {
         self.appended.get_last_height()

@@ -23,16 +23,7 @@ pub(crate) struct ValidRoots<'a> {
 
 impl<'a> ValidRoots<'a> {
     pub fn new(store: &'a ResultStore, epochs: &EpochChain) -> Self {
-        let signing_id = epochs.get_newest().signing_id;
-        let mut last_heights = BTreeMap::new();
-        for (number, proof) in (0..).zip(epochs.get_proofs()) {
-            // These are the heights at which `EpochChain::check_block` compares a block's digest.
-            let kept_heights = proof.epoch.kept_blocks.iter().map(|block| block.height);
-            let first_height = kept_heights.fold(proof.closing_header.height.saturating_sub(1), u64::min);
-            let closed_id = epochs.get_membership(number).map(|membership| membership.signing_id);
-            last_heights.extend(closed_id.map(|closed_id| (closed_id, first_height.saturating_sub(1))));
-        }
-        last_heights.insert(signing_id, u64::MAX);
+        let (signing_id, last_heights) = (epochs.get_newest().signing_id, epochs.list_last_kept_heights());
         let (insertion_lock, withdrawn_heights) = (&store.insertion_lock, store.list_withdrawn_heights());
         Self { store: &store.roots, insertion_lock, signing_id, last_heights, withdrawn_heights }
     }

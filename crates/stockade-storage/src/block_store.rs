@@ -26,6 +26,7 @@ use crate::{
     findings::{AwaitedRepairs, Findings},
     height_index::{self, HeightEntry, HeightIndex},
     layout::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
+    pinned_summaries::PinnedSummaries,
     record::{LOCATION_BYTES, Location, RecordKind},
     segment_name::Segment,
     segments::Segments,
@@ -42,6 +43,7 @@ pub struct BlockStore {
     pub earlier_segments: Segments,
     pub heights: HeightIndex,
     pub summaries: SummaryCopies,
+    pub pinned: PinnedSummaries,
     pub findings: Findings,
     pub awaited_repairs: Mutex<Option<AwaitedRepairs>>,
     /// See [`crate::Reader::has_finished_first_scrub`].
@@ -68,6 +70,7 @@ impl BlockStore {
             earlier_segments: Segments::open(disk.clone(), EARLIER_LOG_DIRECTORY)?,
             heights: HeightIndex::open(disk.clone())?,
             summaries: SummaryCopies::open(&disk),
+            pinned: PinnedSummaries::open(disk.clone()),
             findings: Findings::open(disk.clone()),
             awaited_repairs: Mutex::default(),
             disk,
@@ -131,6 +134,7 @@ impl BlockStore {
             + self.earlier_segments.get_used_bytes()
             + entry_count * height_index::ENTRY_BYTES
             + self.summaries.get_used_bytes()
+            + self.pinned.get_used_bytes()
     }
 
     /// Returns the number of blocks that this process has appended.
@@ -145,6 +149,7 @@ impl BlockStore {
         let _guard = self.publication_lock.lock();
         self.heights.write_entry(height, HeightEntry::new(block, location))?;
         self.summaries.write_summary(&block.summary);
+        self.pinned.write_summary(&block.summary);
         // The findings come first, so that no reader takes a new incomplete block for an intact one.
         self.update_findings(block, is_complete);
         self.appended_block_count.fetch_add(u64::from(is_appended), Ordering::Relaxed);
@@ -254,7 +259,10 @@ impl BlockStore {
     pub fn find_parent_summary(&self, child: &DeliverySummary) -> Option<DeliverySummary> {
         let height = child.height.checked_sub(1)?;
         let is_parent = |summary: &DeliverySummary| summary.compute_digest() == child.previous;
-        if let Some(summary) = self.summaries.read_unverified_summary(height).filter(is_parent) {
+        let read_pinned = || self.pinned.read_unverified_summary(height).filter(is_parent);
+        if let Some(summary) =
+            self.summaries.read_unverified_summary(height).filter(is_parent).or_else(read_pinned)
+        {
             return Some(summary);
         }
         let location = self.read_entry(height).ok()?.location;

@@ -402,7 +402,13 @@ pub fn reload_file(file: &File, path: &Path) -> Result<(), StorageError> {
 
 /// Frees the space of the first `length` bytes of `file`, if the file system supports holes.
 pub fn discard_prefix(file: &File, length: u64) {
-    if let Err(error) = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, length) {
+    discard_range(file, 0..length)
+}
+
+pub fn discard_range(file: &File, offsets: Range<u64>) {
+    let (flags, length) =
+        (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offsets.end - offsets.start);
+    if let Err(error) = fallocate(file, flags, offsets.start, length) {
         tracing::debug!(%error, length, "cannot free the entries of pruned blocks");
     }
 }

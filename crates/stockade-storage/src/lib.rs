@@ -49,6 +49,7 @@ mod maintenance;
 mod manifest;
 mod page_cache;
 mod pending_block;
+mod pinned_summaries;
 mod proof_reader;
 mod pruning;
 mod queue;

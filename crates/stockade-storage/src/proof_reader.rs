@@ -31,13 +31,18 @@ impl Reader {
         result.or_else(|error| self.read_detached_proof(first_height, last_height).ok_or(error))
     }
 
-    /// Returns the summaries of `heights` without a certificate, also in a gap. Each has the digest that the next one states.
+    /// Returns the summaries of `heights` without a certificate, also in a gap. Each has the digest that the next one, or a pinned window, states.
     pub fn read_summaries(&self, heights: RangeInclusive<u64>) -> Option<Vec<DeliverySummary>> {
-        let mut child = self.read_unverified_summary(heights.end().checked_add(1)?)?;
-        let read_parent = |_| self.read_parent_summary(&child).ok().inspect(|parent| child = *parent);
-        let mut summaries: Vec<_> = heights.map(read_parent).collect::<Option<_>>()?;
+        let child = self.read_unverified_summary(heights.end().checked_add(1)?);
+        let last = (child.and_then(|child| self.read_parent_summary(&child).ok()))
+            .or_else(|| self.read_pinned_summary(*heights.end()));
+        let read_parent = |child: &DeliverySummary| {
+            (child.height > *heights.start()).then(|| self.read_parent_summary(child).ok())?
+        };
+        let summary_count = heights.clone().count();
+        let mut summaries = Vec::from_iter(std::iter::successors(last, read_parent).take(summary_count));
         summaries.reverse();
-        Some(summaries)
+        (summaries.len() == summary_count).then_some(summaries)
     }
 
     /// Prepends `summary_count` summaries. Their number is fixed, because those of an edited backup can state any height.
@@ -107,6 +112,7 @@ impl Reader {
     /// has no checksum: the caller must compare it with the digest that the next summary states.
     pub fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
         let summary = self.read_block(height).ok().map(|block| block.summary);
-        summary.or_else(|| self.get_blocks().summaries.read_unverified_summary(height))
+        (summary.or_else(|| self.get_blocks().pinned.read_unverified_summary(height)))
+            .or_else(|| self.get_blocks().summaries.read_unverified_summary(height))
     }
 }

@@ -40,7 +40,11 @@ impl Appender {
         }
         if lowest > old_lowest || is_space_low {
             let kept_count = if is_space_low { 0 } else { self.pruned_summary_count };
-            self.blocks.summaries.discard_summaries_below(lowest.height.saturating_sub(kept_count));
+            let pinnable_height =
+                self.blocks.pinned.get_pins().get_first_pinnable_height(new_extent.final_height);
+            self.blocks
+                .summaries
+                .discard_summaries_below(lowest.height.saturating_sub(kept_count).min(pinnable_height));
         }
         Ok(Deletion { main_paths: self.blocks.segments.remove_oldest_segments(segment_count), ..deletion })
     }

@@ -154,6 +154,11 @@ impl Reader {
         }
     }
 
+    /// Waits briefly until the blocks that the writer has received are readable.
+    pub fn wait_for_appended_blocks(&self) {
+        self.wait_for_appended_block(self.shared.queue.get_appended_height());
+    }
+
     pub fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
         Ok(self.shared.blocks.read_block(height)?.block.clone())
     }
@@ -255,6 +260,10 @@ impl Reader {
 impl HistoryReader for Reader {
     fn read_unverified_summary(&self, height: u64) -> Option<stockade_types::DeliverySummary> {
         Reader::read_unverified_summary(self, height)
+    }
+
+    fn read_pinned_summary(&self, height: u64) -> Option<stockade_types::DeliverySummary> {
+        Reader::read_pinned_summary(self, height)
     }
 
     fn read_salvaged_batches(&self, height: u64) -> Vec<Bytes> {

@@ -10,6 +10,7 @@
 
 use std::{
     fs::File,
+    io,
     os::unix::fs::{FileExt, MetadataExt},
     sync::atomic::{AtomicBool, Ordering},
 };
@@ -20,6 +21,16 @@ use crate::{
     disk::{self, Disk},
     layout::SUMMARY_ENTRY_BYTES,
 };
+
+pub fn read_summary_entry(file: &File, height: u64) -> Option<DeliverySummary> {
+    let mut entry = [0; SUMMARY_ENTRY_BYTES as usize];
+    file.read_exact_at(&mut entry, height.checked_mul(SUMMARY_ENTRY_BYTES)?).ok()?;
+    borsh::from_slice(&entry).ok().filter(|summary: &DeliverySummary| summary.height == height)
+}
+
+pub fn write_summary_entry(file: &File, summary: &DeliverySummary) -> io::Result<()> {
+    file.write_all_at(&encode(summary), summary.height.saturating_mul(SUMMARY_ENTRY_BYTES))
+}
 
 pub struct SummaryCopies {
     /// `None` if the file cannot be opened.
@@ -46,15 +57,12 @@ impl SummaryCopies {
     }
 
     pub fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
-        let mut entry = [0; SUMMARY_ENTRY_BYTES as usize];
-        self.file.as_ref()?.read_exact_at(&mut entry, height.checked_mul(SUMMARY_ENTRY_BYTES)?).ok()?;
-        borsh::from_slice(&entry).ok().filter(|summary: &DeliverySummary| summary.height == height)
+        read_summary_entry(self.file.as_ref()?, height)
     }
 
     pub fn write_summary(&self, summary: &DeliverySummary) {
         if let Some(file) = &self.file
-            && let Err(error) =
-                file.write_all_at(&encode(summary), summary.height.saturating_mul(SUMMARY_ENTRY_BYTES))
+            && let Err(error) = write_summary_entry(file, summary)
         {
             tracing::debug!(%error, height = summary.height, "cannot write the copy of a block summary");
         }

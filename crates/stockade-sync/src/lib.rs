@@ -3,8 +3,10 @@
 //!
 //! [`CatchUp`] is the only component that a replica calls.
 
+mod block_clock;
 mod catch_up;
 mod epochs;
+mod gap_pins;
 mod gap_wait;
 mod history;
 mod history_pin;
@@ -24,6 +26,7 @@ mod status;
 mod storage_input;
 mod tuning;
 
+pub use block_clock::BlockClock;
 pub use catch_up::CatchUp;
 pub use history::{
     BlockContent, BlockRequest, DiskQuery, DiskReport, FetchedBlock, HistoryFetcher, HistoryPosition,

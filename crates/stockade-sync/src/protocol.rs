@@ -65,12 +65,16 @@ pub enum CatchUpRequest {
     Blocks(BlockRequest),
     /// Stored results of the service, or signatures of them.
     Results(ResultRequest),
+    /// The summaries of the pinned window that ends at `last_height`.
+    PinnedSummaries {
+        last_height: u64,
+    },
 }
 
 impl CatchUpRequest {
     /// Returns whether the holder answers from its disk, at a rate that its own configuration limits.
     pub fn is_paced(self) -> bool {
-        matches!(self, Self::History(_) | Self::Blocks(_) | Self::Results(_))
+        matches!(self, Self::History(_) | Self::Blocks(_) | Self::Results(_) | Self::PinnedSummaries { .. })
     }
 }
 

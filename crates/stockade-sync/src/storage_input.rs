@@ -1,7 +1,9 @@
 //! What the driver reports about its disk: stored blocks and snapshot files.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use stockade_types::{Digest, MemberSet};
+use stockade_types::{Digest, GapPins, MemberSet};
 
 use crate::{DiskReport, SnapshotCertification, SnapshotId, SnapshotPolicy, StoredHistory};
 
@@ -24,6 +26,8 @@ pub enum StorageInput {
     Scrub { is_pending: bool },
     /// A read has failed since the start. It precedes the [`Self::History`] that lists its block as damaged.
     ReadFailed,
+    /// Sent at start, and after [`crate::ServiceOutput::StorePins`]. A replica that never gets it pins nothing.
+    Pins(Arc<GapPins>),
     /// Answers every [`crate::CatchUpEvent::QueryDisk`].
     Report(DiskReport),
     /// Whether at least twice the reserve is free, as is assumed at a start. Otherwise no snapshot is kept for a peer.

@@ -95,6 +95,20 @@ impl EpochChain {
         &self.proofs
     }
 
+    /// Returns, by signing id, the last height of that history that no later recovery can have replaced.
+    pub fn list_last_kept_heights(&self) -> BTreeMap<Digest, u64> {
+        let get_last_height = |(closed, proof): (&Arc<Membership>, &Arc<EpochProof>)| {
+            // These are the heights at which `check_block` compares a block's digest.
+            let kept_heights = proof.epoch.kept_blocks.iter().map(|block| block.height);
+            let first_height = kept_heights.fold(proof.closing_header.height.saturating_sub(1), u64::min);
+            (closed.signing_id, first_height.saturating_sub(1))
+        };
+        let mut last_heights = BTreeMap::new();
+        last_heights.extend(self.memberships.iter().zip(&self.proofs).map(get_last_height));
+        last_heights.insert(self.get_newest().signing_id, u64::MAX);
+        last_heights
+    }
+
     /// Returns whether any epoch lists `public_key` for `replica`.
     pub fn has_member_key(&self, replica: ReplicaId, public_key: PublicKey) -> bool {
         let mut members =

@@ -47,6 +47,7 @@ mod epoch_error;
 mod epoch_format;
 mod evidence;
 mod evidence_error;
+mod gap_pins;
 mod group_file;
 mod height_ranges;
 mod ids;
@@ -93,6 +94,7 @@ pub use epoch_error::EpochError;
 pub use epoch_format::{EXTENDED_EPOCH_VERSION, MAX_NAME_BYTES, MIN_MEMBERS, RECOVERED_EPOCH_VERSION};
 pub use evidence::{Evidence, EvidenceDocument, Verdict};
 pub use evidence_error::EvidenceError;
+pub use gap_pins::{GapPins, PINNED_WINDOW_BLOCKS, PinnedWindow, get_pinned_window, verify_window_summaries};
 pub use group_file::{GroupFile, GroupFileError, MAX_GROUP_FILE_BYTES};
 pub use height_ranges::{HeightRanges, InvalidHeightRange};
 pub use ids::{

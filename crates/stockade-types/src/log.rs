@@ -261,6 +261,11 @@ pub trait HistoryReader {
         self.read_final_block(height).map(|block| block.summary)
     }
 
+    /// Returns the summary at `height` if the digest of a pinned window proves it. See [`crate::GapPins`].
+    fn read_pinned_summary(&self, _height: u64) -> Option<DeliverySummary> {
+        None
+    }
+
     /// Returns the encodings of the intact batches of the block at `height`, whose record is damaged.
     fn read_salvaged_batches(&self, _height: u64) -> Vec<Bytes> {
         Vec::new()

@@ -24,6 +24,7 @@ METHODS = {
     "Lookup": ("unary_unary", pb.LookupRequest, pb.LookupResponse),
     "GetBlock": ("unary_unary", pb.BlockRequest, pb.BlockResponse),
     "GetBlockRange": ("unary_unary", pb.BlockRangeRequest, pb.BlockResponse),
+    "GetPinnedDigests": ("unary_unary", pb.BlockRequest, pb.PinnedDigests),
     "GetResults": ("unary_unary", pb.ResultsRequest, pb.ResultsResponse),
     "Query": ("unary_unary", pb.QueryRequest, pb.QueryResponse),
     "GetEpochs": ("unary_unary", pb.EpochsRequest, pb.EpochsResponse),

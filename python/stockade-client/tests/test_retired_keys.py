@@ -189,6 +189,31 @@ def test_summaries_of_a_gap_prove_a_block_only_if_they_are_linked(create_mocked_
             client.read_messages(0, 1)
 
 
+@pytest.mark.parametrize("pinning_count", [1, 2])
+def test_digest_that_f_plus_one_members_have_pinned_proves_a_block(create_mocked_client, create_group, pinning_count):
+    def serve_below_gap(forward, request, context):
+        if request.height + request.descendant_count > last.height:
+            refuse_as_pruned(forward, request, context)
+        return forward(request)
+
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        receipts = [client.submit_message(b"%d" % number) for number in range(8)]
+        last = receipts[-2]._block.summary
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+    refusals = dict.fromkeys(("Read", "GetBlock", "GetBlockRange"), refuse_as_pruned)
+    pinned = {**refusals, "GetPinnedDigests": lambda *_: pb.PinnedDigests(summary_digests={last.height: last.digest})}
+    handlers = {**refusals, 0: {"GetBlockRange": serve_below_gap}, **dict.fromkeys((1, 2)[:pinning_count], pinned)}
+    client = create_mocked_client(handlers, range(4), group)
+    if pinning_count == 2:
+        assert client.read_messages(0, 1)[0].payload == b"0"
+    else:
+        with pytest.raises(UnavailableError, match="retired keys"):
+            client.read_messages(0, 1)
+
+
 def damage_summary(group, replica, summary):
     """Overwrite the summary in the log of `replica`."""
     encoding, copy_count = struct.pack(SUMMARY_LAYOUT, *summary[:-1]), 0

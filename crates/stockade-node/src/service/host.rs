@@ -19,6 +19,7 @@ use super::{
     attachment::{Attachment, Service},
     lock,
     notification::ServiceNotification,
+    pin_writer::PinWriter,
     result_mirror::ResultMirror,
     results::{Results, StatedResults},
     snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
@@ -39,6 +40,10 @@ impl HistoryReader for ServedHistory {
 
     fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
         self.0.read_unverified_summary(height)
+    }
+
+    fn read_pinned_summary(&self, height: u64) -> Option<DeliverySummary> {
+        self.0.read_pinned_summary(height)
     }
 
     fn read_proof(&self, height: u64) -> Option<BlockProof> {
@@ -80,6 +85,8 @@ pub(crate) struct ServiceHost {
     store: Arc<SnapshotStore>,
     jobs: SnapshotJobs,
     retention: Option<Retention>,
+    /// `None` at a follower.
+    pin_writer: Option<PinWriter>,
     catch_up: CatchUpStatus,
     attachment: Option<Attachment>,
     /// Replaces `attachment` at a follower without a service.
@@ -118,11 +125,14 @@ impl ServiceHost {
 
         let start_mirror = || ResultMirror::start(config, identity.1, &reader, notifier);
         let mirror = (service.is_none() && identity.0.is_none()).then(start_mirror).transpose()?;
+        let pin_writer =
+            identity.0.map(|_| PinWriter::start(reader.clone(), notifier.clone())).transpose()?;
         let mut host = Self {
             reader,
             store,
             jobs,
             retention,
+            pin_writer,
             catch_up: CatchUpStatus::default(),
             attachment: None,
             mirror,
@@ -338,6 +348,9 @@ impl ServiceHost {
             }
             (ServiceOutput::ResultResponse { peer, request, body }, _) => {
                 _ = self.get_results().map(|results| results.handle_response(peer, request, body))
+            }
+            (ServiceOutput::StorePins { pins, summaries }, _) => {
+                _ = self.pin_writer.as_ref().map(|writer| writer.store_pins(pins, summaries))
             }
             (ServiceOutput::AllowPruning { height }, _) => {
                 self.retention.iter().for_each(|retention| retention.allow_pruning(height))

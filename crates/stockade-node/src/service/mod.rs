@@ -15,6 +15,7 @@ mod grpc;
 mod handle;
 mod host;
 mod notification;
+mod pin_writer;
 mod progress;
 mod query_queue;
 mod result_mirror;

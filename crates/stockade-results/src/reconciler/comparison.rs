@@ -15,14 +15,14 @@ use std::{
 };
 
 use stockade_types::{
-    BlockResults, Instant, MemberSet, Membership, ReplicaId, ResultRequest, ResultStatement,
+    BlockResults, HeightRanges, Instant, MemberSet, Membership, ReplicaId, ResultRequest, ResultStatement,
     get_window_start, is_bug_planted,
 };
 
 use super::{ReconcilerContext, ResultClaims, SCRUB_DELAY};
 use crate::{
     ResultProver,
-    certificates::{WINDOW_BLOCKS, chunk_by_window, get_window},
+    certificates::{WINDOW_BLOCKS, chunk_by_window, get_window, iter_windows},
     root_report::{RECENT_WINDOWS, RootQuery, RootReport},
     roots::PAGE_BLOCKS,
     valid_roots::ValidRoots,
@@ -182,6 +182,8 @@ pub(super) struct Comparison {
     round: Option<Round>,
     /// The first heights of the windows whose roots are requested after the pass.
     incomplete_heights: BTreeSet<u64>,
+    /// The store's pinned heights at the last [`Self::queue_pinned_windows`], and those among them that have all roots.
+    pinned_heights: (HeightRanges, HeightRanges),
     /// Of the last conclusive pass, in any process.
     compared_height: u64,
     /// Readiness does not wait for the heights up to this one.
@@ -199,6 +201,7 @@ impl Comparison {
             pass: None,
             round: None,
             incomplete_heights: BTreeSet::new(),
+            pinned_heights: Default::default(),
             compared_height: prover.store.roots.read_compared_height(),
             settled_height: 0,
             requested_height: None,
@@ -263,6 +266,9 @@ impl Comparison {
         }
         let mut query = self.pass.as_mut().and_then(Pass::take_query);
         if query.is_none() {
+            if self.pass.is_some() || *prover.store.roots.pinned_heights.lock() != self.pinned_heights.0 {
+                outcome = outcome.and(self.queue_pinned_windows(prover));
+            }
             outcome = outcome.and(self.finish_pass(prover));
             let window = self.incomplete_heights.pop_last().map(get_window);
             query = window.map(|window| RootQuery::new(*window.start(), *window.end(), *window.start()));
@@ -292,6 +298,24 @@ impl Comparison {
         } else if has_results && statement.is_some() && statement != valid.compute_statement(&window)? {
             // The proof of a stored result by this statement needs the window's other roots.
             self.add_incomplete_window(height);
+        }
+        Ok(())
+    }
+
+    /// Requests the roots of each pinned window whose statement does not follow from the kept ones.
+    fn queue_pinned_windows(&mut self, prover: &ResultProver) -> io::Result<()> {
+        let Some(valid) = prover.get_valid_roots() else { return Ok(()) };
+        let heights = prover.store.roots.pinned_heights.lock().clone();
+        self.pinned_heights = (heights.clone(), heights.compute_intersection(&self.pinned_heights.1));
+        for window in heights.compute_difference(&self.pinned_heights.1).iter_ranges().flat_map(iter_windows)
+        {
+            match valid.find_statement(&window)? {
+                None => {}
+                statement if statement == valid.compute_statement(&window)? => {
+                    self.pinned_heights.1.insert_range(window)
+                }
+                Some(_) => self.add_incomplete_window(*window.start()),
+            }
         }
         Ok(())
     }

@@ -88,6 +88,8 @@ struct Group {
     pruning: MemberSet,
     /// The members that the learner replaces. It is the last element of `members`, if there is one.
     departing: MemberSet,
+    /// What each member pins from its next start on.
+    pinned_heights: HeightRanges,
     /// How many runs of results a claim lists.
     max_run_count: usize,
     /// The probability that a response takes another step, in percent, by holder.
@@ -112,6 +114,7 @@ impl Group {
             unlinked: MemberSet::EMPTY,
             pruning: MemberSet::EMPTY,
             departing: MemberSet::EMPTY,
+            pinned_heights: HeightRanges::default(),
             max_run_count: 100,
             delay_percents: [0; MEMBER_COUNT],
         };
@@ -145,6 +148,7 @@ impl Group {
 
     fn start_member(&self, index: usize, mut replica: Replica) -> Member {
         replica.reopen_store();
+        replica.store.set_pinned_heights(self.pinned_heights.clone());
         let key = self.keys.keys.get(index).cloned().unwrap_or_else(|| SecretKey::from_seed([u8::MAX; 32]));
         let (signer, epochs) = ((ReplicaId::from_index(index), key), &self.keys.epochs);
         let prover =

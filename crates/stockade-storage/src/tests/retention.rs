@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stockade_types::{Checkpoint, HeightRanges, HistoryItem, LogRecord};
+use stockade_types::{
+    Checkpoint, GapPins, HeightRanges, HistoryItem, LogRecord, MemberSet, PinnedWindow, ReplicaId,
+};
 
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
@@ -333,4 +335,59 @@ fn keeps_the_newest_pruned_summaries_until_space_is_low() {
     assert_eq!((first_height, list_heights()), (250, (150..=300).into()));
     appender.prune_below(250, true).unwrap().delete_files(&blocks).unwrap();
     assert_eq!(list_heights(), (250..=300).into());
+}
+
+#[test]
+fn pinned_summaries_outlast_low_space_and_a_restart_until_they_are_released() {
+    let (history, directory) = (History::generate(1, 600), create_directory());
+    let config = create_config(directory.path(), &history);
+    let create_pins = |last_heights: &[u64]| {
+        let window =
+            PinnedWindow { owners: MemberSet::EMPTY.with(ReplicaId::from_index(3)), ..Default::default() };
+        GapPins {
+            windows: last_heights.iter().map(|&height| (height, window)).collect(),
+            ..GapPins::default()
+        }
+    };
+    let fixture = Fixture::create_filled(&config, &history);
+    let summaries = fixture.reader.read_summaries(1..=256).unwrap();
+    fixture.reader.store_pins(create_pins(&[256, 768]), &[]).unwrap();
+    drop(fixture);
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    recover_log(&blocks, &config).unwrap().2.prune_below(550, true).unwrap().delete_files(&blocks).unwrap();
+    drop(blocks);
+
+    let reader = Fixture::open(&config).unwrap().reader;
+    let list_states = |reader: &crate::Reader| {
+        Vec::from_iter(reader.get_pins().windows.values().map(|window| (window.digest, window.has_summaries)))
+    };
+    let digest = Some(summaries[255].compute_digest());
+    assert_eq!(list_states(&reader), [(digest, true), (None, false)]);
+    assert_eq!(reader.read_summaries(1..=256).as_ref(), Some(&summaries));
+    assert_eq!([256, 257].map(|height| reader.read_pinned_summary(height)), [Some(summaries[255]), None]);
+    assert_eq!([257, 513].map(|height| reader.read_unverified_summary(height).is_some()), [false, true]);
+
+    let file = std::fs::File::options().write(true).open(directory.path().join("pinned-summaries")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[1; 8], 124 * 100).unwrap();
+    let reader = Fixture::open(&config).unwrap().reader;
+    assert_eq!((list_states(&reader)[0], reader.read_pinned_summary(7)), ((digest, false), None));
+    reader.store_pins(create_pins(&[256]), &summaries).unwrap();
+    assert_eq!(
+        (list_states(&reader), reader.read_pinned_summary(7)),
+        (vec![(digest, true)], Some(summaries[6]))
+    );
+    assert_eq!(reader.read_unverified_summary(513), None);
+}
+
+#[test]
+fn low_space_keeps_the_newest_summaries_while_an_archive_may_need_a_pin() {
+    let (history, directory) = (History::generate(1, 300), create_directory());
+    let config = create_config(directory.path(), &history);
+    let pins =
+        GapPins { current_archives: MemberSet::EMPTY.with(ReplicaId::from_index(3)), ..GapPins::default() };
+    Fixture::create_filled(&config, &history).reader.store_pins(pins, &[]).unwrap();
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    recover_log(&blocks, &config).unwrap().2.prune_below(250, true).unwrap().delete_files(&blocks).unwrap();
+    assert_eq!(blocks.get_extent().get_lowest_start().height, 250);
+    assert!(blocks.summaries.read_unverified_summary(1).is_some());
 }

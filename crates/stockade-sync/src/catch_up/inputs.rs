@@ -110,6 +110,7 @@ impl CatchUp {
                 self.create_recovery_snapshots(context);
             }
             StorageInput::Scrub { is_pending } => self.promotion.is_scrub_pending = is_pending,
+            StorageInput::Pins(pins) => self.gap_pinner.handle_stored_pins(&pins, context.position.height),
             StorageInput::ReadFailed => self.driver.has_failed_read = true,
             StorageInput::Report(report) => self.reconciler.handle_report(context, report),
             StorageInput::SpareSpace(has_spare_space) => self.driver.has_spare_space = has_spare_space,

@@ -12,14 +12,15 @@ mod tests;
 use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{
-    BlockHeader, CheckpointHead, FinalBlock, HeightRanges, Instant, MemberSet, RecoveryId, ReplicaId,
+    BlockHeader, CheckpointHead, FinalBlock, HeightRanges, Instant, MemberSet, Now, RecoveryId, ReplicaId,
 };
 
 use crate::tuning::plan::MAX_LIVE_LAG_BLOCKS;
 use crate::{
-    CatchUpContext, CatchUpEvent, CatchUpFrame, CatchUpStatus, FetchedBlock, GroupSpace, HistoryFetcher,
-    PeerInventory, ServiceOutput, SnapshotPolicy, SnapshotSource,
+    BlockClock, CatchUpContext, CatchUpEvent, CatchUpFrame, CatchUpStatus, FetchedBlock, GroupSpace,
+    HistoryFetcher, PeerInventory, ServiceOutput, SnapshotPolicy, SnapshotSource,
     epochs::EpochFetcher,
+    gap_pins::{GapPinner, PinContext},
     gap_wait::{GapProgress, GapWait},
     history::Reconciler,
     history_pin::HistoryPin,
@@ -64,6 +65,10 @@ pub struct CatchUp {
     reconciler: Reconciler,
     gap_wait: GapWait,
     history_pin: HistoryPin,
+    gap_pinner: GapPinner,
+    block_clock: BlockClock,
+    /// See [`Self::record_head_time`].
+    head_age: Duration,
     promotion: Promotion,
     epochs: EpochFetcher,
     schedule: SnapshotSchedule,
@@ -99,6 +104,9 @@ impl CatchUp {
             reconciler: Reconciler::default(),
             gap_wait: GapWait::NoGap,
             history_pin: HistoryPin::default(),
+            gap_pinner: GapPinner::default(),
+            block_clock: BlockClock::default(),
+            head_age: Duration::MAX,
             promotion: Promotion::default(),
             epochs: EpochFetcher::new(),
             schedule: SnapshotSchedule::default(),
@@ -237,6 +245,7 @@ impl CatchUp {
         self.update_plan(context);
         self.update_gap_wait(context);
         self.history_pin.expire_statements(context.now);
+        self.update_gap_pins(context);
         self.divergence.compare_samples(context.peers, context.position.epochs.get_newest().thresholds);
         self.publish_reports(context);
         if self.driver.first_service_height.is_some() {
@@ -246,6 +255,31 @@ impl CatchUp {
                 self.results.update_group(context, &self.peers, departing.unwrap_or_default(), is_paused);
             self.push_outputs(group.map(|group| ServiceOutput::ResultGroup(group.into())));
         }
+    }
+
+    /// Records the timestamp of the delivered block, for a [`Self::run_tick`] at `now`.
+    pub fn record_head_time(&mut self, now: Now, timestamp_ms: u64) {
+        self.head_age = self.block_clock.measure_age((now.instant, now.unix_ms), timestamp_ms);
+    }
+
+    fn update_gap_pins(&mut self, context: &CatchUpContext) {
+        let newest = context.position.epochs.get_newest();
+        let pin_context = PinContext {
+            now: context.now,
+            replica: self.replica,
+            peers: &self.peers,
+            members: context.peers,
+            epochs: context.position.epochs,
+            epoch_digest: Some(newest.epoch_digest)
+                .filter(|&digest| digest == context.delivered_epochs.get_newest().epoch_digest),
+            height: context.position.height,
+            group_height: self.get_group_height(),
+            // A tick without a new value confirms no epoch.
+            head_age: std::mem::replace(&mut self.head_age, Duration::MAX),
+            has_retention: self.driver.has_retention,
+        };
+        let output = self.gap_pinner.run_tick(pin_context, || self.reconciler.get_readable_ranges());
+        self.push_outputs(output);
     }
 
     fn update_snapshots(&mut self, context: &CatchUpContext) {

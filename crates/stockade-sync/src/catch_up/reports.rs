@@ -88,6 +88,7 @@ impl CatchUp {
             space_report,
             offers: self.certifier.get_own_offers().to_vec(),
             result_indexes: limit_ranges(self.results.own_indexes.clone()),
+            pinned_windows: self.gap_pinner.get_stated_windows().to_vec(),
         };
         self.inventory_sender.set_inventory(inventory, newest.epoch.number);
     }

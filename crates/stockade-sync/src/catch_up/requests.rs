@@ -22,6 +22,7 @@ impl CatchUp {
         let is_paused = self.is_backfill_paused(context);
         needs.extend_from_slice(self.reconciler.collect_needs(context, &self.peers, is_paused));
         needs.extend(self.results.collect_needs());
+        needs.extend(self.gap_pinner.collect_needs());
         if !self.artifacts.is_unused() {
             self.artifacts
                 .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);
@@ -58,6 +59,9 @@ impl CatchUp {
                 Outcome::Delivered
             }
             CatchUpRequest::Results(_) => Outcome::Missing,
+            CatchUpRequest::PinnedSummaries { last_height } => {
+                self.gap_pinner.handle_response(last_height, &body)
+            }
             CatchUpRequest::EpochProof { epoch } => {
                 let (outcome, proof) = self.epochs.handle_response(context, peer, epoch, &body);
                 self.events.extend(proof.map(CatchUpEvent::EpochProof));
@@ -83,7 +87,10 @@ impl CatchUp {
             CatchUpRequest::Artifact { slot, digest } => {
                 self.artifacts.serve_artifact(context.now, peer, slot, digest)
             }
-            CatchUpRequest::History(_) | CatchUpRequest::Blocks(_) | CatchUpRequest::Results(_) => {
+            CatchUpRequest::History(_)
+            | CatchUpRequest::Blocks(_)
+            | CatchUpRequest::Results(_)
+            | CatchUpRequest::PinnedSummaries { .. } => {
                 return CatchUpResponse::Stored;
             }
         };

@@ -4,7 +4,7 @@
 //! `MAX_CHUNK_BYTES` of batches plus one entry. [`super::reconciler::wire`] has the bounds of its requests.
 
 use bytes::Bytes;
-use stockade_types::{BlockProof, HistoryReader, HistoryRequest, encode};
+use stockade_types::{BlockProof, HistoryReader, HistoryRequest, encode, get_pinned_window};
 
 use super::encoding::{
     DAMAGED_ENTRY_BODY, EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES,
@@ -44,6 +44,11 @@ pub fn build_history_response(
         CatchUpRequest::Blocks(request) => frame.extend(request.read_response(reader)),
         CatchUpRequest::Results(request) => {
             frame.extend(reader.read_result_response(request).unwrap_or_default())
+        }
+        CatchUpRequest::PinnedSummaries { last_height } => {
+            let summaries =
+                get_pinned_window(last_height).map(|height| reader.read_unverified_summary(height));
+            frame.extend(summaries.collect::<Option<Vec<_>>>().iter().flat_map(encode));
         }
         CatchUpRequest::EpochProof { .. } | CatchUpRequest::Artifact { .. } => {}
     }

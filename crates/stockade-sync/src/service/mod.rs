@@ -24,7 +24,8 @@ use std::{num::NonZeroU64, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
-    Checkpoint, Digest, EpochProof, HeightRanges, MemberSet, ReplicaId, ResultRequest, Signature,
+    Checkpoint, DeliverySummary, Digest, EpochProof, GapPins, HeightRanges, MemberSet, ReplicaId,
+    ResultRequest, Signature,
 };
 
 use crate::CatchUpStatus;
@@ -113,6 +114,11 @@ pub enum ServiceOutput {
     StoreCertification(SnapshotCertification),
     /// The driver stores it, and states it in [`crate::SnapshotSettings`] at the next start.
     StoreInheritedInterval(Option<NonZeroU64>),
+    /// The driver stores `pins` in place of the previous ones, with the summaries of their windows. `summaries` are verified.
+    StorePins {
+        pins: GapPins,
+        summaries: Vec<DeliverySummary>,
+    },
     /// Snapshots on this disk make the blocks below `height` unnecessary. It replaces the previous height, even a greater one.
     AllowPruning {
         height: u64,

@@ -67,18 +67,21 @@ fn client_and_new_archive_verify_the_blocks_below_a_gap_after_key_changes() {
     start_archive_and_replace_keys(&mut group);
     let message = run_json_command(group.get_path(), &format_subscription(&reply));
     assert_eq!(message["message_id"], reply["message_id"]);
+    check_new_archive(&mut group, &reply);
+}
 
+/// Makes member 2 an archive with an empty disk, which must fetch the message of `reply`.
+fn check_new_archive(group: &mut Group, reply: &Value) {
     assert!(group.stop_replica(2, Signal::SIGTERM));
-    delete_data(&group, 2);
+    delete_data(group, 2);
     let path = group.get_path().join("replica-2/config.toml");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("retention_s = 0", "")).unwrap();
     group.start_replica(2);
-    wait_until_served(&group, 2, &reply);
+    wait_until_served(group, 2, reply);
 }
 
 /// The deleted files stand for an outage beyond the summaries that the pruning members keep.
 #[test]
-#[should_panic(expected = "known issue")]
 fn client_verifies_the_blocks_below_a_gap_whose_summaries_no_member_has() {
     let (mut group, reply) = prune_beyond_the_archive(16);
     for replica in 0..ARCHIVE {
@@ -87,11 +90,32 @@ fn client_verifies_the_blocks_below_a_gap_whose_summaries_no_member_has() {
     }
     (0..ARCHIVE).for_each(|replica| group.start_replica(replica));
     start_archive_and_replace_keys(&mut group);
-    let output = create_command(group.get_path(), &format_subscription(&reply)).output().unwrap();
-    if !output.status.success() {
-        let error = String::from_utf8_lossy(&output.stderr);
-        assert!(error.contains("retired keys") && error.contains("GET /v1/messages"), "{error}");
-        wait_until_served(&group, ARCHIVE, &reply);
-        panic!("known issue: {error}");
+    let message = run_json_command(group.get_path(), &format_subscription(&reply));
+    assert_eq!(message["message_id"], reply["message_id"]);
+}
+
+/// No member has the summaries in the middle of the gap. The disks that had the pins are replaced.
+#[test]
+fn pinned_digests_outlast_every_disk_and_prove_the_blocks_below_a_long_gap() {
+    let (mut group, reply) = prune_beyond_the_archive(1_100);
+    for replica in 0..ARCHIVE {
+        assert!(group.stop_replica(replica, Signal::SIGTERM));
+        fs::remove_file(group.get_path().join(format!("replica-{replica}/data/summaries"))).unwrap();
     }
+    (0..ARCHIVE).for_each(|replica| group.start_replica(replica));
+    start_archive_and_replace_keys(&mut group);
+    let summary_offset = 124 * reply["height"].as_u64().unwrap() as usize;
+    for replica in 0..ARCHIVE {
+        assert!(group.stop_replica(replica, Signal::SIGTERM));
+        delete_data(&group, replica);
+        group.start_replica(replica);
+        group.wait_until_ready();
+        let path = group.get_path().join(format!("replica-{replica}/data/pinned-summaries"));
+        wait_until("the new disk has the pinned summaries", || {
+            fs::read(&path).unwrap_or_default().iter().skip(summary_offset).take(124).any(|&byte| byte != 0)
+        });
+    }
+    let message = run_json_command(group.get_path(), &format_subscription(&reply));
+    assert_eq!(message["message_id"], reply["message_id"]);
+    check_new_archive(&mut group, &reply);
 }

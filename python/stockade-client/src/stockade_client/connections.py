@@ -8,8 +8,9 @@ import math
 import random
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import AbstractContextManager, suppress
+from itertools import islice
 from typing import NamedTuple, TypeVar
 
 import grpc
@@ -45,6 +46,8 @@ MAX_CACHED_CERTIFICATES = 256
 # The most that one GetBlockRange returns. No release votes for a block that is this far above the final ones, so such
 # a vote proves the finality of its ancestor.
 MAX_DESCENDANT_COUNT = 1024
+# The most that one GetPinnedDigests returns, and the number of summaries that the members keep with each.
+MAX_PINNED_DIGESTS, PINNED_WINDOW_BLOCKS = 64, 256
 # Beyond this many, every second one is dropped.
 MAX_CACHED_ANCESTORS = 16_384
 # Unless a source fails, this many are asked for the same summaries per `stall_timeout_s`.
@@ -372,8 +375,8 @@ class Connections:
         self, sources: list[int], position: LogPosition, timeout_s: float, accepts_attested: bool
     ) -> bool:
         """Return whether the summaries of `sources` lead from `position` to the closing block of its epoch, or with
-        `accepts_attested` those of the first to a distant descendant that a correct member has attested. A later call
-        continues where this one has timed out.
+        `accepts_attested` those of the first to a distant descendant that a correct member has attested or pinned. A
+        later call continues where this one has timed out.
         """
         summary, deadline = position.summary, time.monotonic() + timeout_s
         if (closing := self.group.find_closing_summary(position.epoch)) is None:
@@ -387,19 +390,54 @@ class Connections:
                 if certificate and summaries[0] == summary and not self.group.rests_on_retired_keys(certificate):
                     self.group.verify_certificate(certificate)
                     return True
+        if accepts_attested and (pinned := self._fetch_pinned_digest(range(summary.height, proven_height))):
+            # The members have the summaries of that window, and only the block's holder may have the earlier ones.
+            height = max(summary.height, pinned[0] - PINNED_WINDOW_BLOCKS + 1)
+            with suppress(*REPLICA_ERRORS):
+                proven_height, proven_digest = height, self._fetch_ancestor(sources, height, pinned, deadline).digest
+                self._insert_closing_ancestor(closing[1], *pinned)
+                self._insert_closing_ancestor(closing[1], proven_height, proven_digest)
         while proven_height > summary.height:
             height = max(summary.height, proven_height - MAX_DESCENDANT_COUNT)
             ancestor = self._fetch_ancestor(sources, height, (proven_height, proven_digest), deadline)
             proven_height, proven_digest = height, ancestor.digest
             if height > summary.height:
-                with self._certificate_lock:
-                    self.new_range_count += not any(
-                        key[0] == closing[1] and key[1] <= height for key in self._closing_ancestors
-                    )
-                    if len(self._closing_ancestors) >= MAX_CACHED_ANCESTORS:
-                        self._closing_ancestors = dict(sorted(self._closing_ancestors.items())[::2])
-                    self._closing_ancestors[closing[1], height] = proven_digest
+                self._insert_closing_ancestor(closing[1], height, proven_digest)
         return proven_digest == summary.digest
+
+    def _insert_closing_ancestor(self, closing_digest: bytes, height: int, digest: bytes) -> None:
+        with self._certificate_lock:
+            self.new_range_count += not any(
+                key[0] == closing_digest and key[1] <= height for key in self._closing_ancestors
+            )
+            if len(self._closing_ancestors) >= MAX_CACHED_ANCESTORS:
+                self._closing_ancestors = dict(sorted(self._closing_ancestors.items())[::2])
+            self._closing_ancestors[closing_digest, height] = digest
+
+    def _fetch_pinned_digest(self, heights: range) -> tuple[int, bytes] | None:
+        """Return the lowest of `heights` for which f + 1 members have pinned one summary digest, with that digest."""
+        epoch, timeout_s = self.group.get_newest_epoch(), self.options.stall_timeout_s
+        counts: Counter[tuple[int, bytes]] = Counter()
+
+        def fetch_digests(replica: int) -> list[tuple[int, bytes]]:
+            request = pb.BlockRequest(height=heights.start)
+            response = self.call_method(replica, "GetPinnedDigests", request, pb.PinnedDigests, timeout_s)
+            return [item for item in islice(response.summary_digests.items(), MAX_PINNED_DIGESTS) if item[0] in heights]
+
+        def find_lowest(open_count: int) -> tuple[int, bytes] | None:
+            candidates = (item for item, count in counts.items() if count + open_count > epoch.get_max_faulty())
+            return min(candidates, default=None)
+
+        calls, started_at = CallSet(fetch_digests), time.monotonic()
+        for member in epoch.members if heights else ():
+            calls.start_call(member.replica)
+        while calls.open_count > epoch.get_max_faulty() or find_lowest(calls.open_count) != find_lowest(0):
+            # The last f members may be silent.
+            wait_s = timeout_s if calls.open_count > epoch.get_max_faulty() else timeout_s / SOURCES_PER_TIMEOUT
+            if (received := calls.receive_result(started_at + wait_s - time.monotonic())) is None:
+                break
+            counts.update(() if isinstance(received[1], ReplicaError) else received[1])
+        return find_lowest(0)
 
     def is_proof_advancing(self, failures: Failures, previous_range_count: int) -> bool:
         """Return whether `failures` include an unproven block, and a chain has grown since `previous_range_count`."""

@@ -263,6 +263,19 @@ class BlockRequest(_message.Message):
     allow_stale: bool
     def __init__(self, height: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
+class PinnedDigests(_message.Message):
+    __slots__ = ("summary_digests",)
+    class SummaryDigestsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: bytes
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[bytes] = ...) -> None: ...
+    SUMMARY_DIGESTS_FIELD_NUMBER: _ClassVar[int]
+    summary_digests: _containers.ScalarMap[int, bytes]
+    def __init__(self, summary_digests: _Optional[_Mapping[int, bytes]] = ...) -> None: ...
+
 class BlockRangeRequest(_message.Message):
     __slots__ = ("height", "descendant_count", "allow_stale", "allow_uncertified")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]

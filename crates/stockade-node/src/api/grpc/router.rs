@@ -52,9 +52,10 @@ pub fn get_required_role(path: &str) -> ClientRole {
     match path.strip_prefix("/stockade.v1.Stockade/") {
         None if path.split('/').nth(1) == Some(replication_server::SERVICE_NAME) => ClientRole::Read,
         None
-        | Some("GetStatus" | "GetBlock" | "GetBlockRange" | "GetEpochs" | "GetEvidence" | "GetProposals") => {
-            ClientRole::Monitor
-        }
+        | Some(
+            "GetStatus" | "GetBlock" | "GetBlockRange" | "GetPinnedDigests" | "GetEpochs" | "GetEvidence"
+            | "GetProposals",
+        ) => ClientRole::Monitor,
         Some("Read" | "Subscribe" | "ReadIds" | "Lookup" | "GetResult" | "GetResults" | "Query") => {
             ClientRole::Read
         }

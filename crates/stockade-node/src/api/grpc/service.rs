@@ -250,6 +250,18 @@ impl Stockade for GrpcService {
         self.read_block_response(&caller, request).await
     }
 
+    async fn get_pinned_digests(
+        &self,
+        request: Request<proto::BlockRequest>,
+    ) -> GrpcResult<proto::PinnedDigests> {
+        let (caller, proto::BlockRequest { height, allow_stale }) = split_request(request);
+        let mode = ReadMode::from_allow_stale(allow_stale);
+        let digests = self.api.reads.read_pinned_digests(&caller.client, mode, height).await?;
+        let summary_digests =
+            digests.into_iter().map(|(height, digest)| (height, proto::encode_digests(&[digest])));
+        Ok(Response::new(proto::PinnedDigests { summary_digests: summary_digests.collect() }))
+    }
+
     async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {
         let (caller, request) = split_request(request);
         if request.is_confirmation_required {

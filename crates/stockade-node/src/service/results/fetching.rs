@@ -9,13 +9,12 @@ use std::{
     time::{self, Duration},
 };
 
-use stockade_replica::ServiceInput;
+use stockade_replica::{BlockClock, ServiceInput};
 use stockade_results::{FinalHead, ReconcilerContext, ResultReconciler};
 use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest};
 
 use super::{
     Results,
-    block_clock::BlockClock,
     fetch_queue::{DemandState, FetchEvent, PeerState},
 };
 use crate::{node_status::get_unix_ms, service::lock};

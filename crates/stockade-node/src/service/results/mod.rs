@@ -4,7 +4,6 @@
 //! is durable.
 //! Memory: [`MAX_STATED_RUNS`] ranges, [`MAX_UNSIGNED_BLOCKS`] summaries, and the bounds of the parts.
 
-mod block_clock;
 mod fetch_queue;
 mod fetching;
 mod missing;
@@ -206,10 +205,10 @@ impl Results {
         if self.reader.get_disk_usage().is_space_low {
             (height, root_count) = (height.max(self.prunable_height.load(Ordering::Relaxed)), 0);
         }
-        let outcome = self
-            .store
-            .prune_below(height)
-            .and(self.prover.prune_roots_below(height.saturating_sub(root_count)));
+        // In this order, the heights of a new pin are among one of the two.
+        let root_height = height.saturating_sub(root_count).min(self.reader.get_first_pinnable_height());
+        self.store.set_pinned_heights(self.reader.get_pins().list_heights());
+        let outcome = self.store.prune_below(height).and(self.prover.prune_roots_below(root_height));
         self.reader.set_result_bytes(self.store.get_used_bytes());
         outcome
     }

@@ -149,6 +149,37 @@ fn only_holder_proves_results_that_the_others_pruned_before_any_certificate() {
     }
 }
 
+/// Member 0 stops at height 12. The others pin that window, prune all other roots, and lose their disks in turn.
+#[test]
+fn archive_proves_part_of_a_window_with_the_roots_that_the_members_have_pinned() {
+    let mut group = Group::with_proven_results();
+    group.pinned_heights = get_window(12).into();
+    group.restart_members();
+    group.members[0].behavior = Behavior::Silent;
+    group.prune_members(1..MEMBER_COUNT, Remainder::Statements);
+    for index in 1..MEMBER_COUNT {
+        group.replace_pruned_disk(index);
+        group.run_for(1);
+        group.prune_members(index..index + 1, Remainder::Statements);
+        let valid = group.members[index].prover.get_valid_roots().unwrap();
+        let list_heights = |window| valid.list_blocks(&window).unwrap().into_iter().map(|block| block.height);
+        assert_eq!(
+            Vec::from_iter(iter_windows(1..=BLOCK_COUNT).flat_map(list_heights)),
+            [9, 11, 12, 13, 14, 16]
+        );
+    }
+    group.members[0] = group.create_member(0, |height| (height <= 12).then_some(0));
+    group.members[0].pruned_heights = (13..=BLOCK_COUNT).into();
+    group.start_epoch(&ALL_MEMBERS, 0);
+    group.run_for(60);
+    assert_eq!(group.list_quorum_heights(0), list_result_heights()[..10]);
+
+    group.members[1].replica.store.set_pinned_heights(HeightRanges::default());
+    group.members[1].prover.prune_roots_below(u64::MAX).unwrap();
+    assert!(group.members[1].replica.store.roots.roots.is_empty());
+}
+
+/// The holder is a follower or a backup, whose last height no member knows.
 #[test]
 #[should_panic(expected = "the holder lacks the other roots of the window")]
 fn holder_of_part_of_a_window_proves_it_although_no_member_has_the_other_roots() {

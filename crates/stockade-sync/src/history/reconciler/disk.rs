@@ -106,7 +106,7 @@ fn read_copy(reader: &dyn HistoryReader, height: u64, purpose: Purpose) -> Optio
     Some(BlockCopy { batches, ..BlockCopy::new(&record, !record.is_unconfirmed()) })
 }
 
-/// Follows the stored summaries from the next readable record down to `height`.
+/// Follows the stored summaries from the next readable record, or from the end of a pinned window, down to `height`.
 fn read_anchor(reader: &dyn HistoryReader, height: u64) -> Anchor {
     let later_heights = height + 1..=height + MAX_HEADERS_PER_RESPONSE;
     let mut records = later_heights.filter_map(|height| reader.read_final_block(height)).peekable();
@@ -116,6 +116,8 @@ fn read_anchor(reader: &dyn HistoryReader, height: u64) -> Anchor {
             (summary.compute_digest() == digest).then_some(summary.previous)
         })
     });
+    let summary_digest =
+        summary_digest.or_else(|| Some(reader.read_pinned_summary(height)?.compute_digest()));
     let certified_height =
         records.find(|record| record.certificate.is_some()).map(|record| record.header.height);
     Anchor { summary_digest, certified_height }

@@ -212,6 +212,22 @@ impl Reads {
         self.read_large(client, mode, read).await
     }
 
+    /// Returns the last heights and digests of the lowest pinned windows from `height` on.
+    pub async fn read_pinned_digests(
+        &self,
+        client: &ClientQuota,
+        mode: ReadMode,
+        height: u64,
+    ) -> Result<Vec<(u64, Digest)>, ApiError> {
+        let read = move |history: &History, _| {
+            let pins = history.reader.get_pins();
+            let digests =
+                pins.windows.range(height..).filter_map(|(&height, window)| Some((height, window.digest?)));
+            Ok(digests.take(stockade_proto::MAX_PINNED_DIGESTS).collect())
+        };
+        self.read_history(client, mode, read).await
+    }
+
     /// Like [`Self::read_block`], but returns only the summaries if no stored certificate is near enough to prove them.
     pub async fn read_block_or_summaries(
         &self,

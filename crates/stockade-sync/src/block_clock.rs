@@ -12,8 +12,9 @@ use stockade_types::{Instant, is_bug_planted};
 /// It exceeds the clock error of a member plus the timeout of a job.
 const PERIOD: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
-pub(super) struct BlockClock {
+/// Measures the age of the newest final block.
+#[derive(Debug, Default)]
+pub struct BlockClock {
     /// The greatest block time at `Instant(0)` that a block of the previous and of the current period implies.
     origins_ms: [u64; 2],
     period_started_at: Instant,
