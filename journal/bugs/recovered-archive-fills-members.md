@@ -64,4 +64,14 @@ Even if it took them, the limit of three snapshots deleted the first unless a qu
 `recovery_above_the_disk_limit_of_two_members_completes_if_the_others_have_earlier_snapshots`, which shows the halt.
 
 `apply --embedded-service false` now supplies the operator's input. It does not suffice here: a pruned log without a certified snapshot has no verifiable state, and cannot supply an empty member.
-The signers would still have to compute and sign snapshots in the plan, so `apply` keeps every block.
+The signers would still have to compute and sign snapshots in the plan, so `apply` kept every block.
+
+## A member without a service needs no snapshot from the plan
+
+Every replica that takes snapshots now takes those of the recovery's last two blocks at its start, from its checkpoint, which `apply` has verified by a replay. So the state lacks a certified snapshot only until a quorum runs.
+
+**Fix.** With `--embedded-service false`, a pruning member whose space the log exceeds gets only the unexpired blocks. Without the option, `apply` asks for it if the log exceeds the file system, instead of failing on a full disk.
+
+**What remains.** A member with a service still needs the whole log once. And a backup of such a directory from before its first start has an unverified checkpoint.
+
+**Test.** `members_without_a_service_get_only_the_retained_blocks_of_an_archive_that_has_no_snapshot`. The expected failure stays for a member that may have a service.

@@ -5,7 +5,7 @@
 //! gets a new signing state only together with the closing block, and only while it has no block of the new epoch.
 //! Memory: that of a [`crate::proven_log::ProvenLog`].
 
-use stockade_storage::{EMBEDDED_SERVICE_FILE, Storage, delete_id_runs_above};
+use stockade_storage::{DiskUsage, EMBEDDED_SERVICE_FILE, Storage, delete_id_runs_above};
 use stockade_types::{BlockHeader, Digest, SigningState};
 
 use crate::{
@@ -103,26 +103,35 @@ impl Application<'_> {
         // An unknown service needs no consideration if the backup lacks the next block anyway.
         let may_need_replay = has_service.unwrap_or(report.first_height <= stored_height + 1)
             && report.find_service_snapshot_height().is_none();
-        let (log_bytes, headroom_bytes) = (
-            backup.reader.get_used_bytes() + report.contents.result_bytes,
-            reader.get_disk_usage().headroom_bytes,
-        );
+        let log_bytes = backup.reader.get_used_bytes() + report.contents.result_bytes;
+        let DiskUsage { headroom_bytes, free_bytes, .. } = reader.get_disk_usage();
         let needs_replay = may_need_replay && has_service.unwrap_or(log_bytes <= headroom_bytes);
         let retention_s = member.retention_s.filter(|_| !needs_replay);
+        // Without a service, the verified checkpoint is the whole state, and the replicas sign snapshots of it at their start.
+        let omits_uncovered_blocks = report.find_prunable_height() <= report.first_height
+            && report.find_service_snapshot_height().is_none()
+            && has_service
+                .map_or(log_bytes > free_bytes, |has_service| !has_service && log_bytes > headroom_bytes);
+        let prunable_height = if omits_uncovered_blocks { u64::MAX } else { report.find_prunable_height() };
         // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
-        let pruning_height = retention_s.map_or(Ok(None), |seconds| backup.find_pruning_height(seconds))?;
+        let pruning_height =
+            retention_s.map_or(Ok(None), |seconds| backup.find_pruning_height(seconds, prunable_height))?;
         let is_imported = !is_extensible
             || pruning_height.is_some_and(|height| height > stored_height + 1)
             || (stored_height == 0 && report.certified_height > 0);
         // The replica would prune at its start even the blocks that an import retains.
-        let prunable_height = report.find_prunable_height();
+        let prunable_height =
+            if omits_uncovered_blocks { pruning_height.unwrap_or(0) } else { prunable_height };
         if may_need_replay && is_imported && retention_s.is_some() && prunable_height > report.first_height {
             return Err(RecoveryError::UnknownService { prunable_height, log_bytes, headroom_bytes });
         }
         // With the snapshots, the replica would prune at its start the blocks that its service has yet to replay.
         let omits_snapshots =
             needs_replay && member.retention_s.is_some() && report.list_missing_heights().is_empty();
-        let is_snapshot_selected = &|snapshot: &_| !omits_snapshots && report.keeps_snapshot(snapshot);
+        let is_snapshot_selected = &|snapshot: &UsableSnapshot| {
+            let precedes_log = omits_uncovered_blocks && snapshot.id.height + 1 < prunable_height;
+            !omits_snapshots && !precedes_log && report.keeps_snapshot(snapshot)
+        };
         if !is_imported {
             return self.complete_log(disk, is_snapshot_selected);
         }
@@ -132,6 +141,7 @@ impl Application<'_> {
             replaced_log: Some(&reader),
             signing_state,
             retention_s,
+            pruning_height,
             prefix: None,
             is_snapshot_selected,
         };

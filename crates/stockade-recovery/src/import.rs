@@ -97,13 +97,17 @@ impl Backup {
         Ok(self.verify()?.timestamp_ms.saturating_sub(retention_s.saturating_mul(1_000)))
     }
 
-    /// Returns the newest height of the head range that is older than `retention_s`, and below which neither the snapshots
-    /// nor the checkpoint need a block. `None` if no block of that range can be omitted.
-    pub(crate) fn find_pruning_height(&self, retention_s: u64) -> Result<Option<u64>, RecoveryError> {
+    /// Returns the newest height of the head range up to `prunable_height` that is older than `retention_s`, and below which the
+    /// checkpoint needs no block. `None` if no block of that range can be omitted.
+    pub(crate) fn find_pruning_height(
+        &self,
+        retention_s: u64,
+        prunable_height: u64,
+    ) -> Result<Option<u64>, RecoveryError> {
         let (report, expiry_ms) = (self.verify()?, self.get_expiry_ms(retention_s)?);
         let replay_height =
             self.recovered.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height);
-        let max_height = report.find_prunable_height().min(replay_height).min(report.certified_height);
+        let max_height = prunable_height.min(replay_height).min(report.certified_height);
         Ok((report.first_height + 1..=max_height).rfind(|&height| {
             self.read_block(height).is_ok_and(|block| block.summary.timestamp_ms < expiry_ms)
         }))
@@ -128,6 +132,8 @@ pub(crate) struct ImportOptions<'a> {
     pub signing_state: Option<SigningState>,
     /// With it, the blocks that the replica would prune at its start are omitted.
     pub retention_s: Option<u64>,
+    /// The result of [`Backup::find_pruning_height`] for `retention_s`.
+    pub pruning_height: Option<u64>,
     /// With it, the later blocks are omitted.
     pub prefix: Option<FinalPrefix>,
     pub is_snapshot_selected: &'a dyn Fn(&UsableSnapshot) -> bool,
@@ -139,14 +145,20 @@ pub(crate) fn import_backup(
     target: &StorageConfig,
     options: ImportOptions,
 ) -> Result<(), RecoveryError> {
-    let ImportOptions { replaced_log, signing_state, retention_s, prefix, is_snapshot_selected } = options;
+    let ImportOptions {
+        replaced_log,
+        signing_state,
+        retention_s,
+        pruning_height,
+        prefix,
+        is_snapshot_selected,
+    } = options;
     let (import, report) = (LogImport::start(target)?, backup.verify()?);
     if import.stored_height != replaced_log.map_or(0, Reader::get_stored_height) {
         return Err(RecoveryError::ConcurrentChange { directory: target.directory.clone() });
     }
     let log =
         backup.combine_with_disk(replaced_log.filter(|_| !is_bug_planted("import_drops_own_blocks")))?;
-    let pruning_height = retention_s.map_or(Ok(None), |seconds| backup.find_pruning_height(seconds))?;
     let first_height = match pruning_height {
         Some(height) => height,
         None => backup.find_first_unexpired_height(&log, report.first_height, retention_s)?,

@@ -93,8 +93,14 @@ pub fn restore_with_policy(
     drop(disk);
     // The running members supply a certified snapshot in place of one without signatures.
     let is_snapshot_selected = &|snapshot: &UsableSnapshot| snapshot.is_certified;
-    let options =
-        ImportOptions { replaced_log: None, signing_state, retention_s: None, prefix, is_snapshot_selected };
+    let options = ImportOptions {
+        replaced_log: None,
+        signing_state,
+        retention_s: None,
+        pruning_height: None,
+        prefix,
+        is_snapshot_selected,
+    };
     import_backup(backup, target, options)?;
     finish_restore(backup, target, policy, None)
 }
