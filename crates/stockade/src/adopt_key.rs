@@ -10,7 +10,7 @@ use crate::{backup::load_member, output::OutputFormat};
 /// Bind a stopped replica's data directory to its new key, once the group has adopted that key
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  mv new.key replica.key\n  stockade replica adopt-key --config config.toml"
+    after_help = "Example:\n  mv replica.key former.key && mv new.key replica.key\n  stockade replica adopt-key --config config.toml"
 )]
 pub struct AdoptKeyArguments {
     /// The replica's configuration file, whose key_file holds the new key

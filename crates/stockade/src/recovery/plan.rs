@@ -13,7 +13,7 @@ use stockade_recovery::{
     Backup, OpenedBackup, PlanOptions, Recovery, RecoveryError, StatelessBackup, UnverifiedPart, create_plan,
     describe_losses, merge_with_stateless_backups, select_backup,
 };
-use stockade_types::{Change, EpochChain, HeightRanges};
+use stockade_types::{Change, EpochChain, HeightRanges, Member};
 
 use super::report::describe_recovery;
 use crate::{
@@ -167,8 +167,22 @@ fn list_losses(
     Ok(unaccepted.chain(describe_losses(&lost_results, &kept_report.contents.missing_files)).collect())
 }
 
+/// Returns the options that give each member of the proposed epoch its key of the newest epoch of `known_epochs`, if a discarded
+/// epoch has retired its proposed one.
+fn format_rekey_options(recovery: &Recovery, known_epochs: &EpochChain) -> String {
+    let known = &known_epochs.get_newest().epoch;
+    let proposed = recovery.get_proposed_epoch().filter(|proposed| proposed.number <= known.number);
+    let format_option = |member: &Member| {
+        let current_key = known.get_member(member.replica)?.public_key;
+        (current_key != member.public_key && known_epochs.has_member_key(member.replica, member.public_key))
+            .then(|| format!("--rekey {},{current_key}", member.replica))
+    };
+    Vec::from_iter(proposed.iter().flat_map(|epoch| &epoch.members).filter_map(format_option)).join(" ")
+}
+
 fn describe_plan(
     recovery: &Recovery,
+    known_epochs: &EpochChain,
     backup: &Backup,
     omissions: &BTreeMap<String, HeightRanges>,
 ) -> anyhow::Result<(Value, String)> {
@@ -201,8 +215,16 @@ fn describe_plan(
             )
         }));
     }
+    let rekey_options = format_rekey_options(recovery, known_epochs);
+    lines.extend((!rekey_options.is_empty()).then(|| {
+        format!(
+            "Retired keys: the new epoch has keys that the discarded epochs replaced. To keep the current ones, plan again with \
+             {rekey_options}; those members sign with their former keys, if a quorum needs them, and apply with the current ones"
+        )
+    }));
     lines.push(describe_recovery(recovery, &report));
     let mut result = json!(report);
+    result["rekey_options"] = rekey_options.into();
     let counts = omissions.iter().map(|(directory, heights)| (directory, heights.count_heights()));
     result["omitted_block_counts"] = json!(BTreeMap::from_iter(counts));
     result["omitted_ranges"] = json!(omissions);
@@ -243,7 +265,7 @@ fn write_plan(
     }
     let kept_height = recovery.build_report().kept_height;
     let omissions = list_omissions(options.member_backups, &stateless_backups, backup, kept_height)?;
-    let description = describe_plan(&recovery, backup, &omissions)?;
+    let description = describe_plan(&recovery, &epochs, backup, &omissions)?;
     let losses = list_losses(options.member_backups, &stateless_backups, backup, arguments.damaged_blocks)?;
     recovery.get_plan().write_to(&arguments.plan)?;
     Ok((description, losses))

@@ -960,6 +960,32 @@ fn disk_with_a_bad_sector_signs_as_intact_and_votes_after_the_recovery() {
 
 #[test]
 fn members_prune_a_recovered_archive_that_has_no_snapshot_and_exceeds_their_disk_limit() {
+    let group = recover_archive_without_snapshots(|group| drop(complete_recovery(group, "archive")));
+    assert_eq!(back_up_replica(&group, 1, "pruned")["is_state_verified"], true);
+}
+
+#[test]
+fn members_without_a_service_get_only_the_retained_blocks_of_an_archive_that_has_no_snapshot() {
+    let mut group = recover_archive_without_snapshots(|group| {
+        sign_recovery(group, "archive");
+        for replica in 0..REPLICA_COUNT {
+            let arguments = format_step("apply", replica, "archive --embedded-service false");
+            let first_height = run_json_command(group.get_path(), &arguments)["first_height"].as_u64();
+            assert_eq!(first_height > Some(1), replica > 0, "replica={replica}");
+        }
+    });
+    wait_until("a snapshot is certified", || {
+        group.get(1, "/v1/status").1["certified_snapshot_height"].is_u64()
+    });
+    assert_eq!(back_up_replica(&group, 1, "pruned")["is_state_verified"], true);
+    group.stop_replica(3, Signal::SIGKILL);
+    delete_data(&group, 3);
+    group.start_replica(3);
+    group.wait_until_ready();
+}
+
+/// The archive is replica 0, and exceeds the `max_disk_bytes` of the others.
+fn recover_archive_without_snapshots(sign_and_apply: impl FnOnce(&Group)) -> Group {
     const MAX_DISK_BYTES: u64 = 16 << 20;
     let mut group = Group::start("--parameter block_interval_ms=5 --set snapshots.segment_bytes=1048576");
     let path = group.get_path().to_owned();
@@ -996,12 +1022,12 @@ fn members_prune_a_recovered_archive_that_has_no_snapshot_and_exceeds_their_disk
             .unwrap();
     }
     run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} archive"));
-    complete_recovery(&group, "archive");
+    sign_and_apply(&group);
     group.start_all();
     group.save_message(1, &create_request(b"new"));
     assert_eq!(get_status(&group, 0, "first_height"), 1);
     assert!((1..REPLICA_COUNT).all(|replica| get_status(&group, replica, "first_height") > 1));
-    assert_eq!(back_up_replica(&group, 1, "pruned")["is_state_verified"], true);
+    group
 }
 
 #[test]
@@ -1116,4 +1142,56 @@ fn restore_fails_while_the_directory_lacks_a_block_that_is_damaged_in_the_backup
     for backup in ["intact", "damaged"] {
         run_command(group.get_path(), &format_restore(backup));
     }
+}
+
+/// Backs up replica 3, rotates the keys of replicas 0 and 1, and loses every disk before the next backup. Each new key
+/// stays in `replica-N/new.key`. Returns the group and a receipt.
+fn lose_disks_after_two_rotations() -> (Group, Value) {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let path = group.get_path().to_owned();
+    let reply = group.save_message(3, &create_request(b"saved"));
+    stop_all(&mut group);
+    back_up_replica(&group, 3, "old");
+    group.start_all();
+    let format_option = |replica| {
+        let key = run_json_command(&path, &format!("keygen --output-file replica-{replica}/new.key"));
+        format!("--rekey {replica},{}", key["public_key"].as_str().unwrap())
+    };
+    group.adopt_changes_with_options(&[0, 1].map(format_option).join(" "), "--force", 3);
+    run_command(&path, "group update --group group.toml");
+    stop_all(&mut group);
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    (group, reply)
+}
+
+fn replace_rotated_keys(group: &Group) {
+    for directory in [0, 1].map(|replica| group.get_path().join(format!("replica-{replica}"))) {
+        fs::rename(directory.join("new.key"), directory.join("replica.key")).unwrap();
+    }
+}
+
+const ROTATED_PLAN: &str = "recovery plan --group group.toml --discard-later-epochs --allow-unverified-state --plan recovery.plan --backup old";
+
+#[test]
+fn former_keys_recover_an_earlier_backup_into_an_epoch_with_the_current_keys() {
+    let (mut group, reply) = lose_disks_after_two_rotations();
+    let path = group.get_path().to_owned();
+    let options = run_json_command(&path, ROTATED_PLAN)["rekey_options"].as_str().unwrap().to_owned();
+    fs::remove_file(path.join("recovery.plan")).unwrap();
+    assert_eq!(run_json_command(&path, &format!("{ROTATED_PLAN} {options}"))["rekey_options"], "");
+    sign_recovery(&group, "old");
+    replace_rotated_keys(&group);
+    (0..REPLICA_COUNT).for_each(|replica| drop(run_command(&path, &format_step("apply", replica, "old"))));
+    group.start_all();
+    group.save_message(0, &create_request(b"new"));
+    assert_eq!(group.read_common_log(2)[0]["message_id"], reply["message_id"]);
+}
+
+#[test]
+#[should_panic(expected = "recovery sign --config replica-0")]
+fn current_keys_recover_a_backup_from_before_f_plus_one_rotations() {
+    let (group, _) = lose_disks_after_two_rotations();
+    replace_rotated_keys(&group);
+    run_command(group.get_path(), ROTATED_PLAN);
+    sign_recovery(&group, "old");
 }
