@@ -2,10 +2,11 @@
 
 import json
 
+import pytest
 from stockade_test_support import reserve_base_port, wait_until
 from test_retired_keys import forge_receipt, read_key
 
-from stockade_client import Client, Group, verify_receipt
+from stockade_client import Client, Group, VerificationError, verify_receipt
 from stockade_client import stockade_pb2 as pb
 
 # The launcher's ids of members 4 to 9, which are above the first members' peer ports.
@@ -55,7 +56,9 @@ def test_certificate_of_a_smaller_epoch_needs_confirmation_by_current_members(cr
         handlers = {"Lookup": lambda *_: pb.LookupResponse(state=pb.MESSAGE_STATE_SAVED, receipt=forged)}
         client = create_mocked_client(handlers, range(3), group)
         assert client.lookup_message(unsaved) is None
-        assert verify_receipt(epochs, forged, unsaved).needs_confirmation
+        with pytest.raises(VerificationError, match="could be forged"):
+            verify_receipt(epochs, forged, unsaved)
+        assert verify_receipt(epochs, forged, unsaved, allow_unconfirmed=True).needs_confirmation
         assert client.lookup_message(saved) == receipt
         assert client.read_messages(0, 1)[0].payload == b"genuine"
         group.kill_replicas()

@@ -10,7 +10,7 @@ import pytest
 from conftest import METHODS
 from nacl.signing import SigningKey
 
-from stockade_client import Client, Group, UnavailableError, verify_receipt
+from stockade_client import Client, Group, UnavailableError, VerificationError, verify_receipt
 from stockade_client import stockade_pb2 as pb
 from stockade_client.codec import SUMMARY_LAYOUT
 from stockade_client.hashing import COMMIT_DOMAIN, SUMMARY_DOMAIN
@@ -70,7 +70,9 @@ def test_certificate_of_retired_keys_needs_confirmation_by_current_members(creat
         rotate_key(group, replica)
     epochs = Group.read_file(group.group_file)
     forged = forge_receipt(epochs.group_id, keys, unsaved.compute_id(epochs.group_id))
-    assert verify_receipt(epochs, forged, unsaved).index == 0
+    assert verify_receipt(epochs, forged, unsaved, allow_unconfirmed=True).index == 0
+    with pytest.raises(VerificationError, match="could be forged"):
+        verify_receipt(epochs, forged, unsaved)
 
     handlers = {"Lookup": lambda *_: pb.LookupResponse(state=pb.MESSAGE_STATE_SAVED, receipt=forged)}
     client = create_mocked_client(handlers, group=group)
@@ -263,7 +265,7 @@ def look_up_after_one_rotation(create_group, create_mocked_client):
 
     def look_up(is_genuine, pruned_replicas):
         message, receipt = cases[is_genuine]
-        verify_receipt(epochs, receipt, message)
+        verify_receipt(epochs, receipt, message, allow_unconfirmed=True)
         response = pb.LookupResponse(state=pb.MESSAGE_STATE_SAVED, receipt=receipt)
         handlers = {"Lookup": lambda *_: response, "GetBlock": refuse_as_pruned}
         return create_mocked_client(handlers, pruned_replicas, group).lookup_message(message)

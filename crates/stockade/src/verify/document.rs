@@ -49,7 +49,7 @@ pub(super) fn describe_weak_signatures(
     match retired_signers {
         _ if !needs_confirmation => String::new(),
         [] => format!(
-            "\nIt is unverified: the group has grown since, and now tolerates {} hostile members, who could have made it; \
+            "\nIts epoch is smaller: the group has grown since, and now tolerates {} hostile members, who could have made it; \
              --confirm excludes that.",
             epochs.get_newest().thresholds.max_faulty
         ),

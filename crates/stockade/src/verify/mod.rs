@@ -18,8 +18,8 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use stockade_client::Client;
 use stockade_types::{
-    EpochChain, EpochProof, Evidence, EvidenceDocument, MAX_PAYLOAD_BYTES, MemberSet, Receipt, ReceiptError,
-    Verdict,
+    EpochChain, EpochProof, Evidence, EvidenceDocument, MAX_PAYLOAD_BYTES, MemberSet, Membership, Receipt,
+    ReceiptError, ReplicaId, Verdict,
 };
 
 use self::{
@@ -102,22 +102,9 @@ pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
         })
     };
     if !arguments.confirm {
-        let VerifiedDocument { result, text, claim } = verify_with_epochs(&epochs)?;
-        // Unlike a receipt, such a proof can be forged with `f` hostile members and a single leaked key.
-        ensure!(
-            !matches!(claim, Claim::Result { rests_on_retired_keys: true, .. }),
-            "result_proof rests on retired keys, or the group has grown: the newest epoch {} has the keys of fewer than {} \
-             of its signers; read the result again, or pass --confirm",
-            epochs.get_newest().epoch.number,
-            epochs.get_newest().thresholds.one_honest
-        );
-        if let Claim::Sanction { verdict: Verdict { replica, epoch, .. }, may_frame_member: true } = claim {
-            bail!(
-                "the signatures are valid, but they prove nothing against the current replica {replica}: the group has grown \
-                 since epoch {epoch}, and tolerates {} hostile members, who could be all of its accusers; pass --confirm",
-                epochs.get_newest().thresholds.max_faulty
-            );
-        }
+        let document = verify_with_epochs(&epochs)?;
+        check_offline(&document, &epochs)?;
+        let VerifiedDocument { result, text, .. } = document;
         return arguments.format.print_result(&result, text);
     }
     block_on(async {
@@ -133,6 +120,32 @@ pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
             format_args!("{text}\nConfirmed by the members of the current epoch {epoch}."),
         )
     })
+}
+
+/// Fails if retired keys, or the hostile members of a grown group, could have made `document`.
+fn check_offline(document: &VerifiedDocument, epochs: &EpochChain) -> anyhow::Result<()> {
+    let Membership { epoch: newest, thresholds, .. } = &**epochs.get_newest();
+    match document.claim {
+        Claim::Result { rests_on_retired_keys: true, .. } => bail!(
+            "result_proof rests on retired keys, or the group has grown: the newest epoch {} has the keys of fewer than {} \
+             of its signers; read the result again, or pass --confirm",
+            newest.number,
+            thresholds.one_honest
+        ),
+        Claim::Sanction { verdict: Verdict { replica, epoch, .. }, may_frame_member: true } => bail!(
+            "the signatures are valid, but they prove nothing against the current replica {replica}: the group has grown \
+             since epoch {epoch}, and tolerates {} hostile members, who could be all of its accusers; pass --confirm",
+            thresholds.max_faulty
+        ),
+        _ if document.result["needs_confirmation"] == true => {
+            let retired_signers = Vec::<ReplicaId>::deserialize(&document.result["retired_signers"])?;
+            bail!(
+                "the signatures are valid, but prove nothing offline; pass --confirm.{}",
+                describe_weak_signatures(true, &retired_signers, epochs)
+            )
+        }
+        _ => Ok(()),
+    }
 }
 
 fn verify_document(
@@ -286,7 +299,8 @@ mod tests {
         });
         let proof = Proof::Prepare { signer: ReplicaId::from_index(2), first, second };
         let document = json!(EvidenceDocument::new(Evidence::Proof(proof.into()), &epochs));
-        verify_document(document.to_string().as_bytes(), &epochs, None)
+        let document = verify_document(document.to_string().as_bytes(), &epochs, None)?;
+        check_offline(&document, &epochs).map(|()| document)
     }
 
     fn remove_replica(epoch: &mut Epoch) {
@@ -304,16 +318,8 @@ mod tests {
 
     /// A document does not show whether the log ordered its evidence before the removal.
     #[test]
-    fn names_the_retired_key_in_evidence_against_a_removed_member() {
-        let VerifiedDocument { result, text, .. } = verify_proof_of_retired_key(remove_replica).unwrap();
-        assert_eq!(result["retired_signers"], json!([2]));
-        assert!(text.contains("retired keys of replicas 2") && text.contains("--confirm"), "{text}");
-    }
-
-    #[test]
-    #[should_panic(expected = "evidence that was signed after the removal is valid")]
     fn refuses_evidence_that_a_removed_members_key_signs_later() {
-        let result = verify_proof_of_retired_key(remove_replica);
-        assert!(result.is_err(), "evidence that was signed after the removal is valid");
+        let text = verify_proof_of_retired_key(remove_replica).unwrap_err().to_string();
+        assert!(text.contains("retired keys of replicas 2") && text.contains("--confirm"), "{text}");
     }
 }

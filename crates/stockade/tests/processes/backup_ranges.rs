@@ -311,10 +311,7 @@ fn confirms_no_evidence_that_a_removed_members_key_signs_later() {
     group.adopt_changes_with_options(&changes, "--force", 3);
     run_command(path, "group update --group group.toml");
     write_equivocation(&group, 3);
-    assert_eq!(
-        run_json_command(path, "verify --group group.toml evidence.json")["retired_signers"],
-        json!([3])
-    );
+    assert_command_fails(path, "verify --group group.toml evidence.json", "retired keys of replicas 3.");
     assert_command_fails(
         path,
         "verify --group group.toml --confirm evidence.json",
@@ -355,10 +352,7 @@ fn confirms_no_receipt_that_a_quorum_of_retired_keys_has_forged() {
     for (name, document) in [("forged.json", forged), ("saved.json", reply)] {
         fs::write(path.join(name), document.to_string()).unwrap();
     }
-    assert_eq!(
-        run_json_command(&path, "verify --group group.toml forged.json")["retired_signers"],
-        json!([0, 1, 2])
-    );
+    assert_command_fails(&path, "verify --group group.toml forged.json", "retired keys of replicas 0");
     assert_command_fails(
         &path,
         "verify --group group.toml --confirm forged.json",

@@ -40,11 +40,21 @@ class Receipt:
         return header + b"".join(path) + self._block.block_proof
 
 
-def verify_receipt(group: Group, encoding: bytes, message: Message | None = None) -> Receipt:
-    """Verify an encoded receipt offline. Without `message`, the caller must check the result's `message_id`."""
+def verify_receipt(
+    group: Group, encoding: bytes, message: Message | None = None, *, allow_unconfirmed: bool = False
+) -> Receipt:
+    """Verify an encoded receipt offline. Without `message`, the caller must check the result's `message_id`.
+
+    A receipt that `needs_confirmation` raises `VerificationError`, unless `allow_unconfirmed` is set.
+    """
     receipt = decode_receipt(group.group_id, encoding, message, lambda proof: (group.verify_block_proof(proof), proof))
     _, certificate = decode_block_proof(receipt._block.block_proof)
     receipt.needs_confirmation = group.rests_on_retired_keys(certificate) or group.needs_retired_keys(certificate)
+    if receipt.needs_confirmation and not allow_unconfirmed:
+        raise VerificationError(
+            f"the signatures are valid, but keys of epoch {certificate.epoch} are retired or the group has grown "
+            "since, so the receipt could be forged; confirm it with Client.lookup_message"
+        )
     return receipt
 
 

@@ -111,7 +111,7 @@ fn grown_group_proves_its_pruned_history_and_nothing_that_f_of_its_first_members
         "verify --group group.toml --confirm evidence.json",
         "0 current members list",
     );
-    assert!(run_command(&path, "verify --group group.toml forged.json").contains("It is unverified"));
+    assert_command_fails(&path, "verify --group group.toml forged.json", "the group has grown since");
     assert_command_fails(
         &path,
         "verify --group group.toml --confirm forged.json",
