@@ -82,5 +82,4 @@ A waiting lane sends each member two frames per second. Copies are still sealed 
 
 - The messages that are signed in the first 0.5 to 1.6 s of a stall time out if it lasts 10 s. No protocol closes that window. In an idle lane, it starts with the first message.
 - An idle bulk lane seals one message of any size. Bursts of 2 MiB at 11 or more members, but at most half of them, therefore exceed 10 s of the default bulk rate, by calculation.
-- If every member refuses late, the Python client ends as `OutcomeUnknownError` at its timeout, because it cancels its first attempt after the hedge delay. The Rust client ends as busy.
 - A replica whose disk is full, or whose event loop is blocked, withdraws nothing until it runs again.

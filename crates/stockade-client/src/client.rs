@@ -75,7 +75,10 @@ impl Client {
     /// Creates a message with a random nonce. Submitting it any number of times saves it at most once.
     /// The expiry follows the newest known epoch, so a submission waits if `max_lifetime_ms` has since been lowered.
     pub fn create_message(&self, payload: &[u8]) -> Result<Message, ClientError> {
-        Ok(Message::new(self.group.id, &rand::random::<[u8; 16]>(), self.choose_expiry_ms(), payload)?)
+        let message =
+            Message::new(self.group.id, &rand::random::<[u8; 16]>(), self.choose_expiry_ms(), payload)?;
+        self.group.record_created_message(message.get_id());
+        Ok(message)
     }
 
     /// Queues `message` at once. The returned future yields the verified result; dropping it does not withdraw

@@ -14,7 +14,7 @@ use tokio::{task::JoinSet, time::Instant};
 use crate::{
     ClientError, ErrorCode, Failures, ReplicaFailure,
     connections::Stub,
-    group::{EpochCheck, Group},
+    group::{EpochCheck, Group, get_local_time},
     mutex::lock,
     proto,
     recovered_chain::{append_proofs, has_signing_id, report_other_history},
@@ -23,19 +23,27 @@ use crate::{
 /// The interval between the searches for a later epoch while members fail. No answer rests on a check that old.
 pub(crate) const EPOCH_CHECK_LIFETIME: Duration = Duration::from_secs(2);
 
+enum EpochAnswer {
+    /// The client now knows the replica's epochs. The replica claims this block time; an earlier release claims 0.
+    Known { block_time_ms: u64 },
+    /// The replica's epochs do not lead from the known ones to this signing id.
+    OtherHistory(Digest),
+}
+
 impl Group {
     /// Appends the epochs that `replica` can prove within one `request_timeout`.
     pub async fn fetch_epochs(&self, replica: ReplicaId) -> Result<(), ReplicaFailure> {
-        let other_id = self.request_epochs(replica, proto::EpochsRequest::default()).await?;
-        other_id.map_or(Ok(()), |_| Err(report_other_history(replica)))
+        match self.request_epochs(replica, proto::EpochsRequest::default()).await? {
+            EpochAnswer::Known { .. } => Ok(()),
+            EpochAnswer::OtherHistory(_) => Err(report_other_history(replica)),
+        }
     }
 
-    /// Returns the replica's signing id if its epochs do not lead from the known ones to that id.
     async fn request_epochs(
         &self,
         replica: ReplicaId,
         template: proto::EpochsRequest,
-    ) -> Result<Option<Digest>, ReplicaFailure> {
+    ) -> Result<EpochAnswer, ReplicaFailure> {
         let fetch_pages = async {
             loop {
                 let from_epoch = self.get_epoch_number() + 1;
@@ -47,7 +55,10 @@ impl Group {
                 {
                     let signing_id = borsh::from_slice(&response.signing_id).ok();
                     let other_id = signing_id.filter(|&id| !has_signing_id(&self.get_epochs(), id));
-                    return if other_id.is_some() { Ok(other_id) } else { result.map(|()| None) };
+                    return match other_id {
+                        Some(id) => Ok(EpochAnswer::OtherHistory(id)),
+                        None => result.map(|()| EpochAnswer::Known { block_time_ms: response.block_time_ms }),
+                    };
                 }
             }
         };
@@ -67,18 +78,21 @@ impl Group {
         }) {
             return check.result.clone();
         }
-        let started_at = Instant::now();
-        let result = self.check_epoch().await;
-        if result.is_ok() {
+        let start = get_local_time();
+        let started_at = start.instant;
+        let result = self.check_epoch().await.map(|block_time_ms| {
+            let block_time_ms = if block_time_ms == 0 { start.unix_ms } else { block_time_ms };
+            lock(&self.block_clock).set_calibration(block_time_ms, start);
             *lock(&self.confirmed_at) = Some(started_at);
-        }
+        });
         *newest_check = Some(EpochCheck { started_at, result: result.clone() });
         result
     }
 
     /// Looks for a later epoch in the background, unless a check is running or recent.
     pub fn start_epoch_refresh(self: &Arc<Self>) {
-        if self.epoch_check.try_lock().is_ok() {
+        let is_recent = |check: &EpochCheck| check.started_at.elapsed() < EPOCH_CHECK_LIFETIME;
+        if self.epoch_check.try_lock().is_ok_and(|check| !check.as_ref().is_some_and(is_recent)) {
             let group = self.clone();
             tokio::spawn(async move { group.confirm_epoch(EPOCH_CHECK_LIFETIME).await });
         }
@@ -97,7 +111,8 @@ impl Group {
         Ok(())
     }
 
-    async fn check_epoch(self: &Arc<Self>) -> Result<(), Failures> {
+    /// Returns the median of the quorum's block times, which lies between those of two correct members.
+    async fn check_epoch(self: &Arc<Self>) -> Result<u64, Failures> {
         loop {
             let membership = self.get_membership();
             let start_fetch = |replica| {
@@ -106,16 +121,16 @@ impl Group {
                 async move { (replica, group.request_epochs(replica, request).await) }
             };
             let mut fetches: JoinSet<_> = membership.members.iter().map(start_fetch).collect();
-            let (mut answer_count, mut failures) = (0, Failures::default());
+            let (mut block_times_ms, mut failures) = (Vec::new(), Failures::default());
             let mut claimants: BTreeMap<Digest, Vec<ReplicaId>> = BTreeMap::new();
             let is_current = || self.is_newest_epoch(&membership);
-            while answer_count < membership.thresholds.quorum
+            while block_times_ms.len() < membership.thresholds.quorum
                 && is_current()
                 && let Some(Ok((replica, result))) = fetches.join_next().await
             {
                 match result {
-                    Ok(None) => answer_count += 1,
-                    Ok(Some(signing_id)) => {
+                    Ok(EpochAnswer::Known { block_time_ms }) => block_times_ms.push(block_time_ms),
+                    Ok(EpochAnswer::OtherHistory(signing_id)) => {
                         failures.record_failure(report_other_history(replica));
                         let claimants = claimants.entry(signing_id).or_default();
                         claimants.push(replica);
@@ -127,7 +142,9 @@ impl Group {
                 }
             }
             if is_current() {
-                return if answer_count >= membership.thresholds.quorum { Ok(()) } else { Err(failures) };
+                block_times_ms.sort_unstable();
+                let has_quorum = block_times_ms.len() >= membership.thresholds.quorum;
+                return if has_quorum { Ok(block_times_ms[block_times_ms.len() / 2]) } else { Err(failures) };
             }
         }
     }

@@ -19,6 +19,7 @@ use tonic::{Response, Status};
 
 use crate::{
     ClientConfig, FailureKind, Failures, ReplicaFailure,
+    block_clock::{BlockClock, LocalTime},
     connections::{CallMonitor, Connection, Connections, Stub},
     linger::compute_linger_time,
     mutex::lock,
@@ -34,6 +35,10 @@ pub(crate) fn get_unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
+pub(crate) fn get_local_time() -> LocalTime {
+    LocalTime { instant: Instant::now(), unix_ms: get_unix_ms() }
+}
+
 pub(crate) struct Group {
     pub config: ClientConfig,
     pub id: Digest,
@@ -41,6 +46,7 @@ pub(crate) struct Group {
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
     /// When the newest successful one of those checks started.
     pub confirmed_at: Arc<Mutex<Option<Instant>>>,
+    pub block_clock: Arc<Mutex<BlockClock>>,
     /// Why the last answer of a follower has not passed [`Self::confirm_history`].
     pub history_failure: Mutex<Option<ReplicaFailure>>,
     /// By the height of the first summary.
@@ -65,6 +71,7 @@ impl Group {
             epochs: Arc::new(Mutex::new(epochs.into())),
             epoch_check: Arc::default(),
             confirmed_at: Arc::default(),
+            block_clock: Arc::default(),
             history_failure: Mutex::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
@@ -84,6 +91,7 @@ impl Group {
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
             confirmed_at: self.confirmed_at.clone(),
+            block_clock: self.block_clock.clone(),
             history_failure: Mutex::default(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
@@ -147,7 +155,12 @@ impl Group {
 
     /// Returns the local clock, or the block time if that is known to be later.
     pub fn estimate_block_time_ms(&self) -> u64 {
-        get_unix_ms().max(self.get_newest_summary().map_or(0, |summary| summary.timestamp_ms))
+        lock(&self.block_clock).estimate_time_ms(get_local_time())
+    }
+
+    /// The message must have a new random nonce. Its receipt then spares the client an epoch check.
+    pub fn record_created_message(&self, message_id: Digest) {
+        lock(&self.block_clock).record_created_message(message_id, get_local_time());
     }
 
     pub fn list_followers(&self) -> Vec<ReplicaId> {
@@ -281,6 +294,9 @@ impl Group {
         } else {
             proof.verify(&self.get_epochs())?;
             let certified = BlockProof { summaries: vec![last], certificate: proof.certificate.clone() };
+            if proofs.last_key_value().is_none_or(|(&height, _)| height < last.height) {
+                lock(&self.block_clock).record_newest_block(last.timestamp_ms, get_local_time());
+            }
             proofs.insert(last.height, certified.into());
         }
         let proof = Arc::new(proof);

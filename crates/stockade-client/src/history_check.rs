@@ -1,42 +1,45 @@
 //! Checks that no recovery which the client does not know has abandoned the blocks that it has verified.
 //!
-//! Invariant: without `allow_stale`, a read returns proven data only while the client has verified a block of the last
-//! [`MAX_EVIDENCE_AGE`], or a quorum has confirmed its epoch within that time.
-//! Rationale: an abandoned block keeps its certificate. A recovery completes [`READ_LEASE_DURATION`] after a quorum has
+//! Invariant: a receipt, and without `allow_stale` a read, is returned only while the client has verified a block of the
+//! last [`MAX_EVIDENCE_AGE`], or a quorum has confirmed its epoch within that time.
+//! Rationale: an abandoned block keeps its certificate. A recovery completes one read lease after a quorum has
 //! stopped, and that group can then neither certify a block nor confirm an epoch.
-//! Bound: one small call to the source and one epoch check. A reader near the end of the log needs neither.
+//! Bound: one small call to the source and one epoch check. Once the block clock is calibrated, a timely receipt and a
+//! reader near the end of the log need neither.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use stockade_types::{READ_LEASE_DURATION, ReplicaId};
+use stockade_types::ReplicaId;
 
 use crate::{
     ClientError, FailureKind, ReplicaFailure,
+    block_clock::MAX_EVIDENCE_AGE,
     connections::Stub,
-    group::{Group, get_unix_ms},
+    epochs::EPOCH_CHECK_LIFETIME,
+    group::{Group, get_local_time, get_unix_ms},
     mutex::lock,
     proto,
 };
 
 /// A page from this index has no message, and proves the replica's newest block.
 pub(crate) const MAX_INDEX: u64 = 1 << 63;
-/// The rest of the lease covers a local clock that is behind block time.
-const MAX_EVIDENCE_AGE: Duration = Duration::from_secs(3);
-const _: () = assert!(MAX_EVIDENCE_AGE.as_millis() < READ_LEASE_DURATION.as_millis());
 
 impl Group {
     pub fn is_history_current(&self) -> bool {
-        // A block from the future shows that the clocks disagree, and so has no known age.
-        let is_recent = |timestamp_ms: u64| {
-            Duration::from_millis(timestamp_ms.abs_diff(get_unix_ms())) < MAX_EVIDENCE_AGE
-        };
-        self.config.allow_stale
-            || self.get_newest_summary().is_some_and(|summary| is_recent(summary.timestamp_ms))
+        let is_recent =
+            |timestamp_ms| lock(&self.block_clock).is_block_recent(timestamp_ms, get_local_time());
+        self.get_newest_summary().is_some_and(|summary| is_recent(summary.timestamp_ms))
             || lock(&self.confirmed_at).is_some_and(|started_at| started_at.elapsed() < MAX_EVIDENCE_AGE)
+    }
+
+    /// Like [`Self::confirm_history`], unless the client has `allow_stale`.
+    pub async fn confirm_read(self: &Arc<Self>, source: ReplicaId) -> Result<(), ReplicaFailure> {
+        if self.config.allow_stale { Ok(()) } else { self.confirm_history(source).await }
     }
 
     /// Call it after verifying an answer of `source`. If it reveals a recovery, the caller discards that answer.
     pub async fn confirm_history(self: &Arc<Self>, source: ReplicaId) -> Result<(), ReplicaFailure> {
+        self.calibrate_block_clock(source).await;
         let timestamp_ms =
             if self.is_history_current() { None } else { self.fetch_newest_timestamp_ms(source).await };
         if !self.is_history_current() {
@@ -51,9 +54,35 @@ impl Group {
         Ok(())
     }
 
+    /// Waits for one epoch check. If that reaches no quorum, the local clock applies, and later checks run in the background.
+    async fn calibrate_block_clock(self: &Arc<Self>, source: ReplicaId) {
+        let (is_calibrated, is_local_clock_used) = {
+            let clock = lock(&self.block_clock);
+            (clock.is_calibrated(), clock.is_local_clock_used)
+        };
+        if is_calibrated {
+            return;
+        } else if is_local_clock_used {
+            return self.start_epoch_refresh();
+        }
+        let group = self.clone();
+        // The task outlasts a cancelled caller.
+        let check = tokio::spawn(async move {
+            group.confirm_epoch(MAX_EVIDENCE_AGE).await.ok();
+            lock(&group.block_clock).is_local_clock_used = true;
+        });
+        if source.to_follower_index().is_none() {
+            check.await.ok();
+        } else if tokio::time::timeout(EPOCH_CHECK_LIFETIME, check).await.is_err() {
+            // A firewall may drop the packets of a follower's client to the members.
+            lock(&self.block_clock).is_local_clock_used = true;
+        }
+    }
+
     /// Adds to the members' failures in an `unavailable` error why a follower's verified answer was discarded.
     pub fn add_history_failure(&self, mut error: ClientError) -> ClientError {
         if let ClientError::Unavailable(failures) = &mut error
+            && !self.config.allow_stale
             && !self.is_history_current()
             && let Some(failure) = lock(&self.history_failure).clone()
         {

@@ -18,6 +18,7 @@
 #![warn(missing_docs)]
 
 mod activity;
+mod block_clock;
 mod block_stream;
 mod channel;
 mod client;
@@ -48,6 +49,7 @@ mod reads;
 mod recovered_chain;
 mod refusals;
 mod replication;
+mod result_splits;
 mod results;
 mod retired_keys;
 mod service;

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use stockade_types::{PartialTree, ReplicaId};
+use stockade_types::{BlockProof, PartialTree, ReplicaId};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, MissedTickBehavior, interval_at},
@@ -20,7 +20,7 @@ use tonic::{Request, Streaming, metadata::AsciiMetadataValue};
 use crate::{
     FailureKind, ReplicaFailure, SavedMessage,
     connections::Connection,
-    group::Group,
+    group::{Group, get_local_time},
     link_queue::{BatchStream, LinkQueue},
     mutex::lock,
     proto,
@@ -244,31 +244,45 @@ impl Link {
         Ok(())
     }
 
-    async fn handle_saved(&self, saved: proto::SavedGroup, is_late: bool) -> Result<(), ReplicaFailure> {
-        let replica = self.replica;
+    async fn verify_saved(
+        &self,
+        saved: &proto::SavedGroup,
+    ) -> Result<(Arc<BlockProof>, PartialTree), ReplicaFailure> {
+        let describe_failure = || {
+            let text =
+                format!("the Merkle proof for height {} does not prove the submitted messages", saved.height);
+            ReplicaFailure::from_invalid_answer(self.replica, text)
+        };
+        let message_ids: Option<Vec<_>> = Some(lock(&self.queue))
+            .filter(|queue| saved.tags.len() <= queue.sent.len())
+            .and_then(|queue| saved.tags.iter().map(|tag| Some(queue.sent.get(tag)?.id)).collect());
+        let message_ids =
+            message_ids.filter(|ids| ids.len() == saved.leaf_indexes.len()).ok_or_else(describe_failure)?;
         let proof = match self.group.get_cached_proof(saved.height) {
             Some(proof) => proof,
-            None => self.group.verify_encoded_proof(replica, &saved.block_proof).await?,
+            None => self.group.verify_encoded_proof(self.replica, &saved.block_proof).await?,
+        };
+        let (summary, siblings) = (proof.summaries[0], proto::decode_digests(&saved.siblings));
+        let leaves = saved.leaf_indexes.iter().copied().zip(message_ids.iter().copied()).collect();
+        let tree = PartialTree::verify_multiproof(summary.root, summary.message_count, leaves, siblings)
+            .ok_or_else(describe_failure)?;
+        lock(&self.group.block_clock).record_receipts(&message_ids, summary.timestamp_ms, get_local_time());
+        Ok((proof, tree))
+    }
+
+    async fn handle_saved(&self, saved: proto::SavedGroup, is_late: bool) -> Result<(), ReplicaFailure> {
+        let replica = self.replica;
+        let (proof, tree) = loop {
+            let recovery = self.group.get_membership().last_recovery;
+            let verified = self.verify_saved(&saved).await?;
+            self.group.confirm_history(replica).await?;
+            if self.group.get_membership().last_recovery == recovery {
+                break verified;
+            }
         };
         let (summary, view) =
             (proof.summaries[0], (proof.certificate.block.epoch, proof.certificate.block.view));
         let claims = || saved.tags.iter().zip(&saved.leaf_indexes);
-        let leaves: Option<Vec<_>> = {
-            let queue = lock(&self.queue);
-            claims().map(|(tag, &leaf_index)| Some((leaf_index, queue.sent.get(tag)?.id))).collect()
-        };
-        let siblings = proto::decode_digests(&saved.siblings);
-        let tree = leaves
-            .and_then(|leaves| {
-                PartialTree::verify_multiproof(summary.root, summary.message_count, leaves, siblings)
-            })
-            .ok_or_else(|| {
-                let text = format!(
-                    "the Merkle proof for height {} does not prove the submitted messages",
-                    summary.height
-                );
-                ReplicaFailure::from_invalid_answer(replica, text)
-            })?;
         let leaves = Arc::new(ProvenLeaves {
             proof,
             tree,

@@ -1,6 +1,6 @@
 //! Asks members until an answer is established.
 //!
-//! Invariant: a proven answer is taken from any one replica, once [`Group::confirm_history`] has passed.
+//! Invariant: a proven answer is taken from any one replica, once [`Group::confirm_read`] has passed.
 //! Claims are counted among the members of one epoch, and
 //! only once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
 //! and every configured follower states that it lacks it, because any of them can be an archive.
@@ -157,7 +157,7 @@ async fn fetch_confirmed_answer<Q: Query>(
         if matches!(answer, Answer::Claimed(_)) {
             return Ok(answer);
         }
-        group.confirm_history(replica).await?;
+        group.confirm_read(replica).await?;
         if group.get_membership().last_recovery == recovery {
             return Ok(answer);
         }

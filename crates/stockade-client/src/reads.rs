@@ -61,9 +61,15 @@ pub(crate) async fn verify_page(
             "the heights of the page's sections do not ascend",
         ));
     }
+    let message_count = page.sections.iter().map(|section| section.messages.len()).sum();
+    if message_count > proto::MAX_PAGE_MESSAGES {
+        let detail =
+            format!("the page has {message_count} messages, but the limit is {}", proto::MAX_PAGE_MESSAGES);
+        return Err(ReplicaFailure::from_invalid_answer(replica, detail));
+    }
     let proof = group.verify_encoded_proof(replica, &page.block_proof).await?;
     let mut newest_summary = proof.summaries[0];
-    let mut messages = Vec::with_capacity(page.sections.iter().map(|section| section.messages.len()).sum());
+    let mut messages = Vec::with_capacity(message_count);
     let mut result_proofs = Vec::new();
     for mut section in page.sections {
         let results = section.results.take().unwrap_or_default();

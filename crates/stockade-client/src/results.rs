@@ -54,7 +54,7 @@ impl Group {
     }
 
     /// The caller also passes `proof` to [`Self::confirm_result_proofs`].
-    async fn verify_result_proof(
+    pub async fn verify_result_proof(
         &self,
         replica: ReplicaId,
         proof: &BlockResultProof,
@@ -90,9 +90,19 @@ impl Group {
         }
         self.confirm_epoch(if has_quorums { EPOCH_CHECK_LIFETIME } else { Duration::ZERO }).await?;
         let epochs = self.get_epochs();
-        Ok(proofs.iter().all(|proof| {
+        let is_valid = |proof: &&BlockResultProof| {
             self.check_result_proof(proof).is_ok() && !proof.certificate.rests_on_retired_keys(&epochs)
-        }))
+        };
+        if !proofs.iter().all(is_valid) {
+            return Ok(false);
+        }
+        let weak_proofs = Vec::from_iter(
+            proofs.iter().copied().filter(|proof| !proof.certificate.has_current_quorum(&epochs)),
+        );
+        if !weak_proofs.is_empty() {
+            self.exclude_split(&weak_proofs).await?;
+        }
+        Ok(true)
     }
 
     /// Like [`Self::confirm_result_proofs`], for the proofs of a verified page.
@@ -257,7 +267,7 @@ impl Client {
 
     async fn run_result_query(
         &self,
-        query: ResultQuery,
+        mut query: ResultQuery,
         saved: Option<&SavedMessage>,
     ) -> Result<ProvenResult, ClientError> {
         let (group, deadline) = (&self.group, Instant::now() + self.group.config.submit_timeout);
@@ -279,7 +289,11 @@ impl Client {
                 Err(failures) if Instant::now() >= deadline => {
                     return Err(ClientError::Unavailable(failures));
                 }
-                Err(_) => tokio::time::sleep(ROUND_DELAY).await,
+                Err(_) => {
+                    // Another member may have a quorum's proof.
+                    (query.first_replica, *lock(&group.last_replica)) = (None, None);
+                    tokio::time::sleep(ROUND_DELAY).await;
+                }
             }
         }
     }

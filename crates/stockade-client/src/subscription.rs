@@ -93,17 +93,26 @@ async fn read_pages(
     let mut pages =
         group.call_replica(replica, |mut stub| async move { stub.subscribe(request).await }).await?;
     progress.is_open.store(true, Ordering::Relaxed);
+    let mut confirmed_end_index = 0;
     while let Some(page) =
         pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
     {
         progress.is_verifying.store(true, Ordering::Relaxed);
         let VerifiedPage { messages, position, result_proofs } =
             verify_page(group, replica, request, page).await?;
-        if !messages.is_empty() {
-            group.confirm_history(replica).await?;
+        // An empty page also sets the subscription's position, if it proves more of the log.
+        let end_index = position.map_or(0, |position| position.summary.get_end_index());
+        if !messages.is_empty() || end_index > confirmed_end_index {
+            group.confirm_read(replica).await?;
+            confirmed_end_index = end_index;
         }
-        if group.confirm_page_results(&result_proofs).await != Ok(true) {
-            let detail = "fewer than a quorum have signed the page's results, and no quorum confirms that their keys are current";
+        let confirmation = group.confirm_page_results(&result_proofs).await;
+        if confirmation != Ok(true) {
+            let cause = confirmation
+                .map_or_else(|failures| failures.to_string(), |_| "their keys are retired".into());
+            let detail = format!(
+                "fewer than a quorum have signed the page's results, and no quorum confirms them: {cause}"
+            );
             return Err(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));
         }
         progress.is_verifying.store(false, Ordering::Relaxed);
@@ -313,7 +322,7 @@ impl Subscription {
     ///
     /// # Errors
     /// If the history is pruned, replaced, unverifiable, or served only without sufficient proof, `f + 1` members refuse the client, or every
-    /// member has failed and the group was never reached. History that members have pruned is unavailable once
+    /// member has failed and the handshakes of `f + 1` never succeeded. History that members have pruned is unavailable once
     /// another member or a configured follower has failed for 72 s. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
@@ -538,7 +547,10 @@ impl Subscription {
                 self.follower_answers.find_archive_failures(&self.group)
             };
         if self.has_every_member_failed() || pruned_error.is_some() {
-            if self.has_reached_group && self.epoch_check.is_empty() {
+            // Members that accept connections but never serve this client show a wrong configuration, as of TLS.
+            let is_retried = self.has_reached_group
+                || self.group.connections.count_reached_members() < self.membership.thresholds.one_honest;
+            if is_retried && self.epoch_check.is_empty() {
                 let max_age = if archive_failures.is_some() { EPOCH_CHECK_LIFETIME } else { Duration::ZERO };
                 let group = self.group.clone();
                 self.epoch_check.spawn(async move {
@@ -548,7 +560,7 @@ impl Subscription {
             }
             let is_confirmed = matches!(self.epoch_check.join_next().await, Some(Ok(true)));
             error = match self.failures.to_error(&self.membership) {
-                ClientError::Unavailable(_) if self.has_reached_group => {
+                ClientError::Unavailable(_) if is_retried => {
                     let thresholds = &self.membership.thresholds;
                     let resultless_error =
                         find_established_refusal(ErrorCode::NotFound, &self.failures, 0, thresholds);

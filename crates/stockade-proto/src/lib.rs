@@ -29,6 +29,8 @@ pub const MAX_DESCENDANT_COUNT: u32 = 1024;
 pub const MAX_BATCH_SUBMISSIONS: usize = 4096;
 /// Of a [`ResultsRequest`].
 pub const MAX_RESULT_INDEXES: usize = 8192;
+/// The most messages in one page.
+pub const MAX_PAGE_MESSAGES: usize = 8192;
 
 /// Not generated, because 2 MiB of empty submissions would decode to about 100 MB.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -14,6 +14,8 @@ from stockade_client import Client, ClientOptions
 from stockade_client import stockade_pb2 as pb
 
 READY_TIMEOUT_S = 60
+# The client waits for the member that it asks first, also on a loaded machine.
+LONG_TIMEOUTS = {"hedge_delay_s": 60, "stall_timeout_s": 60, "timeout_s": 120}
 SERVICE = "stockade.v1.Stockade"
 # Name: (gRPC call type, request type, response type).
 METHODS = {

@@ -43,3 +43,12 @@ def test_error_names_the_clock_offset(create_group, monkeypatch, offset_s, direc
         assert "unreachable" in text
     with Client(group.group_file, dataclasses.replace(options, allow_stale=True)) as client:
         assert client.read_messages(0, 1)[0].payload == b"saved"
+
+
+def test_client_whose_clock_is_behind_chooses_a_valid_expiry_after_a_pause(client, monkeypatch):
+    client.submit_message(b"reveals the block time")
+    timestamp_ms, pause_s = client._connections.newest_summary.timestamp_ms, 100
+    clock = SimpleNamespace(time=lambda: time.time() - 600, monotonic=lambda: time.monotonic() + pause_s)
+    monkeypatch.setattr("stockade_client.connections.time", clock)
+    if client.create_message(b"after the pause").expires_at_ms < timestamp_ms + 1000 * pause_s:
+        pytest.fail("the new message has already expired")

@@ -195,7 +195,6 @@ def test_saves_at_the_one_member_that_does_not_reply_busy_after_a_deferral(creat
     create_mocked_client(create_late_busy_handlers(), replicas=(0, 1, 2), retries_busy=False).submit_message(b"saved")
 
 
-@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="the first attempt is cancelled before its reply")
 def test_reports_busy_if_every_member_replies_busy_after_a_deferral(create_mocked_client):
     client = create_mocked_client(create_late_busy_handlers(), replicas=range(4), retries_busy=False, timeout_s=12)
     with pytest.raises(BusyError):

@@ -189,3 +189,14 @@ def test_idle_client_saves_its_first_message_after_the_lifetime_was_lowered(crea
             while observer.refresh_epochs() == 0:
                 pass
         assert client.submit_message(b"first").index == 1
+
+
+def test_new_subscription_waits_while_no_member_accepts_connections(create_group):
+    group = create_group()
+    with Client(group.group_file) as client, client.subscribe() as subscription:
+        while not subscription.outage:
+            assert subscription.receive_messages(timeout_s=0.1) == []
+        group.start_replicas()
+        with Client(group.group_file) as writer:
+            writer.submit_message(b"first")
+        assert next(subscription).payload == b"first"

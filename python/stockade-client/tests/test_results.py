@@ -200,3 +200,15 @@ def test_true_proof_of_a_height_does_not_confirm_another_one_with_a_retired_key(
     is_hostile = True
     with pytest.raises(UnavailableError, match="retired keys"):
         reader.wait_for_proven_results([0, 1])
+
+
+def test_neither_side_of_a_split_is_believed(shared_group, client, create_mocked_client):
+    handlers = {}
+    for signers, result in [((0, 1), b"wrong rules"), ((2, 3), b"right rules")]:
+        handler = create_result_handler(client.group.group_id, read_keys(shared_group, signers), result)
+        handlers |= {signer: {"GetResults": handler} for signer in signers}
+    with pytest.raises(UnavailableError):
+        create_mocked_client(handlers, range(4), timeout_s=3).wait_for_result(0)
+    with pytest.raises(UnavailableError):
+        create_mocked_client(handlers, range(4), timeout_s=3).wait_for_proven_results([0, 1])
+    assert create_mocked_client(handlers, (2, 3)).wait_for_result(0) == b"right rules"

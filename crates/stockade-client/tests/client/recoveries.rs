@@ -2,11 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
-use stockade_client::{ClientConfig, ClientError, ErrorCode};
+use stockade_client::{ClientConfig, ClientError, ErrorCode, SubmitOptions};
 use stockade_types::{FORMAT_VERSION, RECOVERED_EPOCH_VERSION, ReplicaId, testing::TestGroup};
 
 use crate::{
-    mock::{Behavior, MockGroup, create_refusing_address},
+    mock::{Behavior, FIRST_REPLICA, MockGroup, create_refusing_address},
     submitting::{assert_saved_once, submit_to_first_replica},
 };
 
@@ -300,17 +300,77 @@ async fn old_history_needs_a_quorum_or_allow_stale() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn recent_block_of_the_source_replaces_the_quorum_unless_it_is_from_the_future() {
-    for (lead_ms, asks_members) in [(2_000, false), (60_000, true)] {
+async fn recent_block_of_the_source_replaces_the_quorum_after_one_check_at_any_clock_offset() {
+    for (lead_ms, hostile_claim_ms) in [(-600_000, 1), (0, u64::MAX), (600_000, 1)] {
         let group = MockGroup::start(&[]);
         (0..4).for_each(|_| group.lock_log().append_block(1, &[]));
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        group.lock_log().timestamp_offset_ms = now_ms + lead_ms - 5_000;
-        group.lock_log().append_block(0, &[]);
+        let block_time_ms = group.lock_log().set_block_time(lead_ms);
+        group.lock_log().block_time_claims_ms = [hostile_claim_ms, block_time_ms, block_time_ms, 0, 0];
+        group.lock_log().epoch_refusals[3] = Some(ErrorCode::Unavailable);
         let client = group.create_client(create_follower_config(&group));
-        assert_eq!(client.read_messages(0, 1).await.unwrap().len(), 1);
-        assert_eq!(group.lock_log().epoch_request_counts != [0; 5], asks_members, "lead_ms={lead_ms}");
+        for (delay_s, is_block_new, check_count) in [(0, false, 1), (100, true, 1), (4, false, 2)] {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            if is_block_new {
+                group.lock_log().timestamp_offset_ms += 1000 * delay_s;
+                group.lock_log().append_block(0, &[]);
+            }
+            assert_eq!(client.read_messages(0, 1).await.unwrap().len(), 1);
+            assert_eq!(group.lock_log().epoch_request_counts[1], check_count, "lead_ms={lead_ms}");
+        }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_reaches_only_a_follower_uses_its_local_clock() {
+    let mut group = MockGroup::start(&[]);
+    group.lock_log().set_block_time(2_500);
+    group.lock_log().append_block(1, &[]);
+    group.lock_log().epoch_delays[..4].fill(Duration::from_secs(600));
+    group.lock_log().behaviors[..4].fill(Behavior::Refuse(ErrorCode::Unavailable));
+    for is_refused in [false, true] {
+        if is_refused {
+            group.api_addresses.values_mut().take(4).for_each(|address| *address = create_refusing_address());
+        }
+        let create_client = || group.create_client(create_follower_config(&group));
+        assert_eq!(create_client().read_messages(0, 1).await.unwrap().len(), 1);
+        assert_eq!(create_client().subscribe(0).receive_messages().await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_block_is_neither_a_receipt_nor_read_nor_a_position_at_any_clock_offset() {
+    for lead_ms in [-600_000, 2_500] {
+        let group = MockGroup::start(&[Behavior::ServeAbandonedLog]);
+        let create_client = || group.create_client(ClientConfig::default());
+        let message = create_client().create_message(b"lost").unwrap();
+        {
+            let mut log = group.lock_log();
+            (0..2).for_each(|_| log.append_block(1, &[]));
+            log.set_block_time(lead_ms);
+            log.append_block(0, std::slice::from_ref(&message));
+            log.recover_from_height(1);
+            log.append_block(5, &[]);
+            log.epoch_hiders = vec![0];
+        }
+        let subscribe = |index| create_client().subscribe(index).with_preferred_replica(FIRST_REPLICA);
+        for index in [2, 3] {
+            let expected = group.lock_log().list_messages()[index as usize].clone();
+            assert_eq!(subscribe(index).receive_messages().await.unwrap()[0].message, expected);
+        }
+        let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+        assert_eq!(create_client().submit_message(message, options).await.unwrap().index, 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn timely_receipts_of_new_messages_need_no_epoch_check() {
+    let group = MockGroup::start(&[]);
+    let client = group.create_client(ClientConfig::default());
+    for _ in 0..3 {
+        assert_saved_once(&group, &submit_to_first_replica(&client).await);
+        tokio::time::sleep(Duration::from_secs(60)).await;
+    }
+    assert_eq!(group.lock_log().epoch_request_counts, [0; 5]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -327,8 +387,8 @@ async fn error_names_the_clock_offset_of_a_client_that_reaches_only_a_follower()
         let prefix = format!("the newest verified block from {} is ", config.followers[0]);
         let read_error = group.create_client(config.clone()).read_messages(0, 1).await.unwrap_err();
         let mut subscription = group.create_client(config).subscribe(0);
-        let subscription_error = subscription.receive_messages().await.unwrap_err();
-        for error in [&read_error, &subscription_error, subscription.get_outage().unwrap()] {
+        tokio::time::timeout(Duration::from_secs(60), subscription.receive_messages()).await.unwrap_err();
+        for error in [&read_error, subscription.get_outage().unwrap()] {
             assert!(matches!(error, ClientError::Unavailable(_)), "{error}");
             let text = error.to_string();
             let (offset_ms, suffix) = text.split_once(&prefix).expect(&text).1.split_once(" ms ").unwrap();

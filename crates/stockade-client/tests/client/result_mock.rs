@@ -14,6 +14,7 @@ pub fn create_result_response(log: &Log, replica: usize, index: u64) -> proto::R
     let is_altered = matches!(behavior, Behavior::AlterPayload | Behavior::RepeatResultSignature);
     let index = index + u64::from(behavior == Behavior::WrongIndex);
     let result = if is_altered { "altered".to_owned() } else { format!("result {index}") };
+    let result = if behavior == Behavior::RunOtherRules { "other rules".into() } else { result };
     let saved_id = log.list_messages().get(index as usize).map(Message::get_id);
     let (message_id, digest) = (saved_id.unwrap_or(Digest::of_value("test", &index)), Digest::ZERO);
     let root = compute_result_leaf(index, message_id, result.as_bytes());
@@ -32,6 +33,7 @@ pub fn create_result_response(log: &Log, replica: usize, index: u64) -> proto::R
         true if behavior == Behavior::RepeatResultSignature => (&genesis, vec![(replica, replica); 3]),
         true if log.signers.membership.epoch.number > 0 => (&genesis, vec![(0, 0), (3, 3)]),
         true => (&genesis, vec![(replica, replica), ((replica + 1) % 4, replica)]),
+        false if behavior == Behavior::RunOtherRules => (&log.signers, vec![(2, 2), (3, 3)]),
         false => (&log.signers, Vec::from_iter((0..log.result_signer_count).map(|signer| (signer, signer)))),
     };
     let signatures = key_indexes.into_iter().map(|(signer, key_index)| {

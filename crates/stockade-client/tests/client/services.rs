@@ -211,3 +211,21 @@ async fn retired_key_and_a_hostile_member_forge_no_result_of_a_page() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn neither_side_of_a_split_is_believed_but_the_only_running_services_are() {
+    let group = MockGroup::start(&[
+        Behavior::Honest,
+        Behavior::Honest,
+        Behavior::RunOtherRules,
+        Behavior::RunOtherRules,
+    ]);
+    group.lock_log().result_signer_count = 2;
+    let client = group.create_client(ClientConfig::default());
+    let error = client.wait_for_result(7).await.unwrap_err();
+    assert!(error.to_string().contains("prove different results"), "{error}");
+    group.lock_log().behaviors[2..4].fill(Behavior::Stall);
+    assert!(matches!(client.wait_for_result(7).await, Err(ClientError::Unavailable(_))));
+    group.lock_log().behaviors[2] = Behavior::Refuse(ErrorCode::Unavailable);
+    assert_eq!(client.wait_for_result(7).await.unwrap(), "result 7");
+}

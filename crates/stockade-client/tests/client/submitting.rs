@@ -155,10 +155,14 @@ async fn unreachable_group_fails_with_the_cause() {
     });
     let config = ClientConfig { api_addresses: api_addresses.collect(), ..Default::default() };
     let client = Client::new(TestGroup::new(4).epochs, config);
+    let mut subscription = client.subscribe(0);
+    while subscription.get_outage().is_none() {
+        tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages()).await.unwrap_err();
+    }
     for error in [
         submit_to_first_replica(&client).await.result.unwrap_err(),
         client.read_messages(0, 1).await.unwrap_err(),
-        client.subscribe(0).receive_messages().await.unwrap_err(),
+        subscription.get_outage().unwrap().clone(),
     ] {
         assert!(
             matches!(&error, ClientError::Unavailable(failures) if failures.to_string().contains("refused")),

@@ -62,9 +62,34 @@ fn subscribe_reports_an_outage_and_its_end() {
 }
 
 #[test]
+fn new_subscriber_waits_while_no_member_accepts_connections() {
+    let mut group = Group::initialize("");
+    let path = group.get_path().to_owned();
+    let mut command = create_command(&path, "subscribe --group group.toml --count 1");
+    let output = File::create(path.join("output")).unwrap();
+    let _subscriber =
+        ChildProcess::start(command.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output));
+    let wait_for_text =
+        |text: &str| wait_until(text, || fs::read_to_string(path.join("output")).unwrap().contains(text));
+    wait_for_text("no replica serves the log");
+    group.start_all();
+    group.save_message(0, &create_request(b"first"));
+    wait_for_text("first");
+}
+
+#[test]
 fn subscribe_announces_no_retry_before_a_final_error() {
-    let group = Group::initialize("");
-    let output = create_command(group.get_path(), "subscribe --group group.toml").output().unwrap();
+    let (group, other) = (Group::start(""), Group::initialize(""));
+    wait_until("every replica listens", || {
+        (0..REPLICA_COUNT).all(|replica| group.get(replica, "/v1/status").0 == 200)
+    });
+    // This group file names the running replicas' addresses, and other keys.
+    let text = (0..REPLICA_COUNT)
+        .fold(fs::read_to_string(other.get_path().join("group.toml")).unwrap(), |text, replica| {
+            text.replace(&other.get_address(replica), &group.get_address(replica))
+        });
+    fs::write(other.get_path().join("group.toml"), text).unwrap();
+    let output = create_command(other.get_path(), "subscribe --group group.toml").output().unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && stderr.starts_with("error: "), "{stderr}");
     assert!(!stderr.contains("retrying"), "{stderr}");

@@ -17,7 +17,6 @@ mod followers;
 mod harness;
 mod health;
 mod hostile_upstream;
-mod known_issues;
 mod learner;
 mod logging;
 mod membership;

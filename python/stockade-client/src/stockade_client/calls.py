@@ -1,5 +1,6 @@
 """Concurrent blocking calls to replicas. An abandoned call ends at its own timeout."""
 
+import time
 from collections.abc import Callable
 from queue import Empty, Queue
 from typing import Generic, TypeVar
@@ -39,3 +40,14 @@ class CallSet(Generic[T]):
         if isinstance(result, Exception) and not isinstance(result, ReplicaError):
             raise result
         return replica, result
+
+
+def call_until(deadline: float, description: str, function: Callable[[], T]) -> T:
+    """Return the result of `function`, or raise `ReplicaError` at `deadline` while it continues in the background."""
+    calls = CallSet(lambda _: function())
+    calls.start_call(0)
+    if (received := calls.receive_result(deadline - time.monotonic())) is None:
+        raise ReplicaError("timeout", f"{description} has not ended in time")
+    if isinstance(result := received[1], ReplicaError):
+        raise result
+    return result

@@ -20,7 +20,7 @@ from .errors import ClosedError, ConfigurationError
 from .failures import ERROR_CODE_NAMES, convert_error
 from .options import FilePath, TlsOptions
 
-MAX_RESPONSE_BYTES = 16 * 1024 * 1024
+MAX_RESPONSE_BYTES = 4 * 1024 * 1024
 KEEPALIVE_INTERVAL_MS = 10_000
 # The answer to a ping waits behind a page, for which a subscription allows up to 24 s.
 KEEPALIVE_TIMEOUT_MS = 25_000
@@ -127,6 +127,8 @@ class Channels:
     def _create_channel(self, address: str) -> grpc.Channel:
         options: list[tuple[str, Any]] = [
             ("grpc.max_receive_message_length", MAX_RESPONSE_BYTES),
+            # The API compresses nothing. Some releases of grpcio apply that limit only after decompressing a reply.
+            ("grpc.per_message_decompression", 0),
             ("grpc.initial_reconnect_backoff_ms", 200),
             ("grpc.max_reconnect_backoff_ms", 2000),
             # A connection whose packets are dropped would otherwise be kept until TCP gives up, after 15 minutes.

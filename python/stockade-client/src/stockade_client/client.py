@@ -1,6 +1,7 @@
 """The public interface. No method returns a replica's claim about the log without verifying it."""
 
 import os
+import time
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -9,8 +10,8 @@ from itertools import count
 from typing import Self, TypeVar
 
 from .chunks import NONCE_BYTES, Chunk, ChunkWindow, Results
-from .connections import Connections, LogPosition
-from .epochs import MAX_INDEX, EpochChecker
+from .connections import RETRY_DELAY_S, Connections, LogPosition
+from .epochs import MAX_INDEX, EpochChecker, get_local_time
 from .errors import (
     BatchError,
     ConfigurationError,
@@ -100,7 +101,12 @@ class Client:
         Until a member has answered, it asks for the current `max_lifetime_ms`, for at most `hedge_delay_s`.
         """
         self._checker.load_parameters()
-        return Message(payload, os.urandom(NONCE_BYTES), self._compute_expiry())
+        return self._create_message(payload)
+
+    def _create_message(self, payload: bytes) -> Message:
+        nonce = os.urandom(NONCE_BYTES)
+        self._checker.block_clock.record_created_nonce(nonce, get_local_time())
+        return Message(payload, nonce, self._compute_expiry())
 
     def submit_message(self, message: Message | bytes, *, entry: int | None = None) -> Receipt:
         """Save one message, or a new message with the given payload. `entry` is the replica to try first.
@@ -155,7 +161,8 @@ class Client:
         for item in read_input():
             try:
                 if not (in_flight and in_flight[-1].append_item(item)):
-                    in_flight.append(Chunk(item, self._compute_expiry(), window.get_chunk_limit_bytes()))
+                    first = item if isinstance(item, Message) else self._create_message(item)
+                    in_flight.append(Chunk(first, self._compute_expiry(), window.get_chunk_limit_bytes()))
                     in_flight[-1].start_submission(partial(submit_chunk, next(rotations)))
                 elif not in_flight[-1].closed.is_set():
                     continue
@@ -174,8 +181,8 @@ class Client:
             raise BatchError(results + invalid_item_errors, iteration_error) from iteration_error
         return [result for result in results if isinstance(result, Receipt)]
 
-    def _run_query(self, query: Query[T, Claim], rotation: int = 0) -> T:
-        return QueryRun(self._connections, self._checker, query, rotation).collect_result()
+    def _run_query(self, query: Query[T, Claim], rotation: int = 0, deadline: float | None = None) -> T:
+        return QueryRun(self._connections, self._checker, query, rotation, deadline).collect_result()
 
     def lookup_message(self, message: Message) -> Receipt | None:
         """Return the message's receipt, or None if a quorum of members has not saved it so far.
@@ -193,6 +200,7 @@ class Client:
         check_range("limit", limit, 1, 2**32 - 1)
         messages: list[LogMessage] = []
         end_index, verifier = MAX_INDEX, self._verifier if results else None
+        deadline = time.monotonic() + self._connections.options.timeout_s
 
         def find_end_index() -> None:
             nonlocal end_index
@@ -204,7 +212,8 @@ class Client:
             if rotation == 2:
                 # A log that grows during each read barrier never yields an empty page.
                 start_job(find_end_index)
-            page = self._run_query(PageQuery(from_index + len(messages), limit - len(messages), verifier), rotation)
+            query = PageQuery(from_index + len(messages), limit - len(messages), verifier)
+            page = self._run_query(query, rotation, deadline)
             messages += page
             if not page or len(messages) == limit or from_index + len(messages) >= end_index:
                 break
@@ -281,7 +290,7 @@ class Client:
     def refresh_epochs(self) -> int:
         """Fetch the epochs that the reachable members know, and return the newest number."""
         epoch = self.group.get_newest_epoch()
-        self._checker.confirm_epoch(0)
+        self._checker.confirm_epoch(0, time.monotonic() + self._connections.options.timeout_s + RETRY_DELAY_S)
         # `unavailable` states that the replica knows no later epoch.
         failure_count = sum(error.code != "unavailable" for error in self._checker.failures.values())
         if self.group.get_newest_epoch() is epoch and failure_count == len(epoch.members):

@@ -86,6 +86,7 @@ class Connections:
         self.group, self.options = group, options
         # The highest block that this client has verified.
         self._newest_position: LogPosition | None = None
+        self._newest_verified_at = 0.0
         # Verified encodings by their epoch and the digest of the summary that they attest, oldest first.
         self._certificates: dict[tuple[int, bytes], bytes] = {}
         # The newest recovery when `_certificates` and `_newest_position` were last emptied.
@@ -119,9 +120,9 @@ class Connections:
         return position.summary if position and self._cached_recovery == self.group.last_recovery else None
 
     def estimate_block_time_ms(self) -> int:
-        """Return the local clock, or the block time if that is known to be later."""
-        summary = self.newest_summary
-        return max(int(1000 * time.time()), summary.timestamp_ms if summary else 0)
+        """Return the local clock, or the time that has followed from the highest verified block if that is later."""
+        summary, elapsed_ms = self.newest_summary, int(1000 * (time.monotonic() - self._newest_verified_at))
+        return max(int(1000 * time.time()), summary.timestamp_ms + elapsed_ms if summary else 0)
 
     def is_abandoned(self, position: LogPosition) -> bool:
         return self.group.is_abandoned(position.epoch, position.summary.height, position.summary.block)
@@ -255,8 +256,8 @@ class Connections:
             call = stub(self._encode_request(request), None, self._metadata)
         return Stream(replica, channel, call, events)
 
-    def fetch_epochs(self, replica: int, timeout_s: float, *, is_confirmation_required: bool = False) -> None:
-        """Append the newer epochs that the replica proves within `timeout_s`."""
+    def fetch_epochs(self, replica: int, timeout_s: float, *, is_confirmation_required: bool = False) -> int:
+        """Append the newer epochs that the replica proves within `timeout_s`, and return its `block_time_ms`."""
         deadline = time.monotonic() + timeout_s
         while True:
             known_number = self.group.get_newest_epoch().number
@@ -269,7 +270,8 @@ class Connections:
                 self._check_signing_id(response.signing_id)
                 raise
             if not known_number < self.group.get_newest_epoch().number < response.newest_epoch:
-                return self._check_signing_id(response.signing_id)
+                self._check_signing_id(response.signing_id)
+                return response.block_time_ms
 
     def _check_signing_id(self, signing_id: bytes) -> None:
         if len(signing_id) == len(self.group.group_id) and not self.group.has_signing_id(signing_id):
@@ -328,7 +330,7 @@ class Connections:
             if len(self._certificates) > MAX_CACHED_CERTIFICATES:
                 del self._certificates[next(iter(self._certificates))]
             if (newest := self.newest_summary) is None or newest.height < certificate.height:
-                self._newest_position = position
+                self._newest_verified_at, self._newest_position = time.monotonic(), position
                 if newest is not None:
                     block_interval_ms = self.group.get_newest_epoch().parameters["block_interval_ms"]
                     self.pace.record_blocks(newest, position.summary, block_interval_ms)

@@ -3,27 +3,27 @@
 Invariant: an answer that rests on counting members is returned only after a quorum of those members has confirmed, with
 a read barrier, that there is no later epoch, or has signed that answer.
 The bound of f hostile members holds for the current epoch only; in an older one, replaced members add to it.
-Invariant: without `allow_stale`, a read returns proven data only while the client has verified a block of the last
-MAX_EVIDENCE_AGE_S, or a quorum has confirmed its epoch within that time. An abandoned block keeps its certificate, but
-a recovery completes 5 s after a quorum has stopped, and that group can neither certify a block nor confirm an epoch.
+Invariant: a receipt, and without `allow_stale` a read, is returned only while the client has verified a block of the
+last MAX_EVIDENCE_AGE_S, or a quorum has confirmed its epoch within that time. An abandoned block keeps its certificate,
+but a recovery completes 5 s after a quorum has stopped, and that group can't certify a block or confirm an epoch.
 Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
 """
 
 import math
+import statistics
 import threading
 import time
 from contextlib import suppress
 
 from . import stockade_pb2 as pb
-from .calls import CallSet
+from .block_clock import MAX_EVIDENCE_AGE_S, BlockClock, LocalTime
+from .calls import CallSet, call_until
 from .codec import Epoch
 from .connections import FIRST_FOLLOWER_ID, Connections, OtherHistoryError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError
 
 # The interval between the searches for a later epoch while members fail. No answer rests on a check that old.
 EPOCH_CHECK_LIFETIME_S = 2.0
-# The rest of the 5 s covers a local clock that is behind block time.
-MAX_EVIDENCE_AGE_S = 3.0
 # A page from this index has no message, and proves the replica's newest block.
 MAX_INDEX = 2**63
 # A confirmation takes one commit.
@@ -32,10 +32,15 @@ MIN_CHECK_TIMEOUT_S = 5.0
 MAX_OPEN_CALLS_PER_MEMBER = 16
 
 
+def get_local_time() -> LocalTime:
+    return LocalTime(time.monotonic(), time.time())
+
+
 class EpochChecker:
     def __init__(self, connections: Connections) -> None:
         self._connections = connections
         self._lock = threading.Lock()
+        self.block_clock = BlockClock()
         self._started_at = -math.inf
         self._is_confirmed = False
         # When the newest successful check started.
@@ -47,32 +52,60 @@ class EpochChecker:
         # Of the newest check.
         self.failures: Failures = {}
 
-    def confirm_epoch(self, max_age_s: float) -> bool:
-        """Return whether the newest known epoch, which this call can change, was current within `max_age_s`."""
+    def confirm_epoch(self, max_age_s: float, deadline: float | None = None) -> bool:
+        """Return whether the newest known epoch, which this call can change, was current within `max_age_s`.
+
+        At `deadline` it returns False, and the check continues in the background.
+        """
         called_at = time.monotonic()
+        if called_at - self._confirmed_at < max_age_s and self._is_confirmed:
+            return True
+        if deadline is None:
+            return self._run_check(called_at, max_age_s)
+        try:
+            return call_until(deadline, "the epoch check", lambda: self._run_check(called_at, max_age_s))
+        except ReplicaError:
+            return False
+
+    def _run_check(self, called_at: float, max_age_s: float) -> bool:
         with self._lock:
             if called_at - self._started_at > (max_age_s if self._is_confirmed else 0):
-                started_at = time.monotonic()
-                while (is_confirmed := self._check_epoch()) is None:
+                start = get_local_time()
+                while (block_times_ms := self._check_epoch()) is None:
                     pass
-                self._started_at, self._is_confirmed = started_at, is_confirmed
-                if is_confirmed:
-                    self._confirmed_at = started_at
+                self._started_at, self._is_confirmed = start.monotonic_s, bool(block_times_ms)
+                if block_times_ms:
+                    # The median lies between the times of two correct members. An earlier release states 0.
+                    self.block_clock.calibration = statistics.median_high(block_times_ms) / 1000 or start.unix_s, start
+                    self._confirmed_at = start.monotonic_s
             return self._is_confirmed
 
-    def _is_history_current(self) -> bool:
-        summary = self._connections.newest_summary
-        return (
-            self._connections.options.allow_stale
-            # A block from the future shows that the clocks disagree, and so has no known age.
-            or (summary is not None and abs(time.time() - summary.timestamp_ms / 1000) < MAX_EVIDENCE_AGE_S)
-            or time.monotonic() - self._confirmed_at < MAX_EVIDENCE_AGE_S
-        )
+    def is_history_current(self) -> bool:
+        summary, now = self._connections.newest_summary, get_local_time()
+        is_recent = summary is not None and self.block_clock.is_block_recent(summary.timestamp_ms, now)
+        return is_recent or now.monotonic_s - self._confirmed_at < MAX_EVIDENCE_AGE_S
+
+    def _calibrate_block_clock(self, source: int) -> None:
+        """Wait for one epoch check. Without a quorum, the local clock applies and later checks do not block."""
+        if self.block_clock.calibration:
+            return
+        if self.block_clock.is_local_clock_used:
+            return self.refresh_epoch()
+        # A firewall may drop the packets of a follower's client to the members.
+        deadline = time.monotonic() + EPOCH_CHECK_LIFETIME_S if source >= FIRST_FOLLOWER_ID else None
+        self.confirm_epoch(MAX_EVIDENCE_AGE_S, deadline)
+        self.block_clock.is_local_clock_used = True
+
+    def confirm_read(self, source: int, timeout_s: float) -> None:
+        """Like `confirm_history`, unless the client has `allow_stale`."""
+        if not self._connections.options.allow_stale:
+            self.confirm_history(source, timeout_s)
 
     def confirm_history(self, source: int, timeout_s: float) -> None:
         """Call it after verifying an answer of `source`. If it reveals a recovery, the caller discards that answer."""
-        timestamp_ms = None if self._is_history_current() else self._fetch_newest_timestamp_ms(source, timeout_s)
-        if not self._is_history_current():
+        self._calibrate_block_clock(source)
+        timestamp_ms = None if self.is_history_current() else self._fetch_newest_timestamp_ms(source, timeout_s)
+        if not self.is_history_current():
             # The offset is computed first, because the epoch check can take seconds.
             detail = self._describe_missing_evidence(source, timestamp_ms)
             if not self.confirm_epoch(MAX_EVIDENCE_AGE_S):
@@ -84,7 +117,7 @@ class EpochChecker:
     def describe_history_failure(self) -> str:
         """Return a suffix for an error message that states why a follower's verified answer was discarded, or ""."""
         detail = self._history_failure
-        return f"; {detail}" if detail and not self._is_history_current() else ""
+        return f"; {detail}" if detail and not self.is_history_current() else ""
 
     def _fetch_newest_timestamp_ms(self, source: int, timeout_s: float) -> int | None:
         """Verify the newest block of `source`, and return its timestamp."""
@@ -145,22 +178,23 @@ class EpochChecker:
                 with suppress(*REPLICA_ERRORS):
                     self._connections.adopt_recovered_chain(replica, signing_id, timeout_s)
 
-    def _request_confirmation(self, replica: int, timeout_s: float) -> None:
+    def _request_confirmation(self, replica: int, timeout_s: float) -> int:
         permits = self._call_permits.setdefault(replica, threading.Semaphore(MAX_OPEN_CALLS_PER_MEMBER))
         if not permits.acquire(blocking=False):
             raise ReplicaError("timeout", f"no answer to {MAX_OPEN_CALLS_PER_MEMBER} earlier calls of GetEpochs")
         try:
-            self._connections.fetch_epochs(replica, timeout_s, is_confirmation_required=True)
+            return self._connections.fetch_epochs(replica, timeout_s, is_confirmation_required=True)
         finally:
             permits.release()
 
-    def _check_epoch(self) -> bool | None:
-        """Return whether a quorum has answered, or None if one has proved a later epoch."""
+    def _check_epoch(self) -> list[int] | None:
+        """Return the block times of a quorum, none without a quorum, or None if a member has proved a later epoch."""
         group, options = self._connections.group, self._connections.options
         timeout_s = min(max(options.stall_timeout_s, MIN_CHECK_TIMEOUT_S), options.timeout_s)
         epoch, deadline = group.get_newest_epoch(), time.monotonic() + timeout_s
         calls = CallSet(lambda replica: self._request_confirmation(replica, timeout_s))
         failures = {member.replica: ReplicaError("timeout", "no answer to GetEpochs") for member in epoch.members}
+        block_times_ms: list[int] = []
         for member in epoch.members:
             calls.start_call(member.replica)
         while calls.open_count and group.get_newest_epoch() is epoch:
@@ -173,7 +207,10 @@ class EpochChecker:
                     self._follow_recovery(failures, result.signing_id, epoch, timeout_s)
                 continue
             del failures[replica]
-            if len(epoch.members) - len(failures) == epoch.get_quorum():
+            block_times_ms.append(result)
+            if len(block_times_ms) == epoch.get_quorum():
                 break
         self.failures = failures
-        return len(epoch.members) - len(failures) >= epoch.get_quorum() if group.get_newest_epoch() is epoch else None
+        if group.get_newest_epoch() is not epoch:
+            return None
+        return block_times_ms if len(block_times_ms) == epoch.get_quorum() else []

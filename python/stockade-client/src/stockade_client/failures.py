@@ -15,6 +15,15 @@ ERROR_CODE_NAMES = {value: name.removeprefix("ERROR_CODE_").lower() for name, va
 CONNECTION_CODES = ("unreachable", "connection_lost", "group_mismatch", "forbidden")
 # gRPC's texts for a call that never had a connection.
 UNREACHABLE_PREFIXES = ("failed to connect to all addresses", "DNS resolution failed", "errors resolving")
+# gRPC's texts for a connection that the peer has accepted, and whose handshake has failed.
+HANDSHAKE_FAILURE_TEXTS = (
+    "handshake failed",
+    "socket closed",
+    "reset by peer",
+    "failed parsing http/2",
+    "peer name",
+    "hostname verification",
+)
 
 
 class ReplicaError(Exception):
@@ -42,6 +51,10 @@ def convert_error(error: Exception) -> ReplicaError:
     if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
         return ReplicaError("timeout", detail)
     return ReplicaError("unreachable" if detail.startswith(UNREACHABLE_PREFIXES) else "connection_lost", detail)
+
+
+def is_host_down(error: ReplicaError) -> bool:
+    return error.code == "unreachable" and not any(text in str(error).lower() for text in HANDSHAKE_FAILURE_TEXTS)
 
 
 def list_claimants(failures: Failures, code: str) -> set[int]:

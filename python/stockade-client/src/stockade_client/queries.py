@@ -1,18 +1,19 @@
 """Asks members until an answer is established.
 
-Invariant: a proven answer is taken from any one replica, once `confirm_history` has passed.
+Invariant: a proven answer is taken from any one replica, once `confirm_read` has passed.
 Claims are counted among the members of one epoch, and only once a check that started after them has confirmed that
 epoch as current. History is `pruned` only if every member and every configured follower states that it lacks it,
 because any of them can be an archive.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
 
+import math
 import time
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from typing import ClassVar, Generic, TypeVar
 
-from .calls import CallSet
+from .calls import CallSet, call_until
 from .codec import Epoch
 from .connections import RETRY_DELAY_S, Connections
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
@@ -25,6 +26,9 @@ Claim = TypeVar("Claim")
 
 # Time without an answer after which the number of open calls doubles.
 HEDGE_DELAY_S = 0.4
+# After this share of a call's timeout, the members are asked first, since a hostile follower can send tiny answers.
+FOLLOWER_TIME_SHARE = 0.25
+FOLLOWERS, MEMBERS = range(2)
 
 
 @dataclass
@@ -89,9 +93,17 @@ def is_refusal_established(failures: Failures, code: str, claim_count: int, epoc
 
 
 class QueryRun(Generic[T, Claim]):
-    def __init__(self, connections: Connections, checker: EpochChecker, query: Query[T, Claim], rotation: int) -> None:
+    def __init__(
+        self,
+        connections: Connections,
+        checker: EpochChecker,
+        query: Query[T, Claim],
+        rotation: int,
+        deadline: float | None = None,
+    ) -> None:
+        """`deadline` is that of a call with several queries."""
         self._connections, self._checker, self._query, self._rotation = connections, checker, query, rotation
-        self._deadline = time.monotonic() + connections.options.timeout_s
+        self._deadline = deadline or time.monotonic() + connections.options.timeout_s
         self._request_timeout_s = connections.options.stall_timeout_s
         self._is_link_slow = False
         self._claims: list[Claim] = []
@@ -114,14 +126,9 @@ class QueryRun(Generic[T, Claim]):
             self._follower_answers.failures.clear()
 
     def _attempt_query(self) -> T:
-        # The followers get at most half of the time before the members are asked.
-        end_time = (time.monotonic() + self._deadline) / 2
-        if self._query.HAS_PROOFS and (
-            proven := self._ask_followers(self._connections.list_usable_followers(), end_time)
-        ):
-            return proven.value
+        followers = self._connections.list_usable_followers() if self._query.HAS_PROOFS else []
         try:
-            return self._ask_members()
+            return self._ask_followers_and_members(followers) if followers else self._ask_members()
         except PrunedError:
             if proven := self._ask_possible_archives():
                 return proven.value
@@ -130,11 +137,38 @@ class QueryRun(Generic[T, Claim]):
         outcome = self._describe_outcome("the members have pruned it")
         raise UnavailableError(outcome + self._follower_answers.describe_possible_archives())
 
+    def _ask_followers_and_members(self, followers: list[int]) -> T:
+        """Ask one side, and the other once that has failed or HEDGE_DELAY_S has passed."""
+
+        def ask_side(side: int) -> Proven[T] | StockadeError | None:
+            try:
+                return self._ask_followers(followers) if side == FOLLOWERS else Proven(self._ask_members())
+            except StockadeError as error:
+                return error
+
+        late_time = self._deadline - (1 - FOLLOWER_TIME_SHARE) * self._connections.options.timeout_s
+        unasked = [MEMBERS, FOLLOWERS] if time.monotonic() < late_time else [FOLLOWERS, MEMBERS]
+        calls, error = CallSet(ask_side), None
+        while (unasked or calls.open_count) and (remaining_s := self._deadline - time.monotonic()) > 0:
+            if unasked:
+                calls.start_call(unasked.pop())
+            if received := calls.receive_result(min(HEDGE_DELAY_S, remaining_s) if unasked else remaining_s):
+                if isinstance(result := received[1], Proven):
+                    # This ends the other side's retries.
+                    self._deadline = -math.inf
+                    return result.value
+                error = result or error
+        raise error or self._describe_timeout()
+
+    def _describe_timeout(self) -> UnavailableError:
+        outcome = self._describe_outcome(f"no answer within timeout_s {self._connections.options.timeout_s}")
+        return UnavailableError(outcome + self._checker.describe_history_failure())
+
     def _ask_possible_archives(self) -> Proven[T] | None:
         """Ask the followers that were skipped, as during their backoff, and retry the busy ones until the deadline."""
         answers = self._follower_answers
         followers = [follower for follower in answers.possible_archives if follower not in answers.failures]
-        while not (proven := self._ask_followers(followers, self._deadline)):
+        while not (proven := self._ask_followers_until_deadline(followers)):
             followers = sorted(list_claimants(answers.failures, "busy"))
             if not followers or time.monotonic() >= self._deadline:
                 break
@@ -157,7 +191,7 @@ class QueryRun(Generic[T, Claim]):
                 self._checker.refresh_epoch()
             # Replaced members refuse calls, but can prove the epoch that names their successors.
             is_confirmed = bool(result and connections.options.allow_stale) or (
-                not is_disputed and self._checker.confirm_epoch(0 if result else EPOCH_CHECK_LIFETIME_S)
+                not is_disputed and self._checker.confirm_epoch(0 if result else EPOCH_CHECK_LIFETIME_S, self._deadline)
             )
             if connections.group.get_newest_epoch() is not epoch:
                 self._failures = {}
@@ -172,8 +206,7 @@ class QueryRun(Generic[T, Claim]):
                     self._is_link_slow = self._query.HAS_LARGE_ANSWERS
                 self._query.record_failures(self._failures)
                 time.sleep(self._query.prepare_retry(self._claims, epoch))
-        outcome = self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}")
-        raise UnavailableError(outcome + self._checker.describe_history_failure())
+        raise self._describe_timeout()
 
     def _fetch_confirmed_answer(self, replica: int, timeout_s: float) -> Proven[T] | Claim:
         while True:
@@ -181,13 +214,19 @@ class QueryRun(Generic[T, Claim]):
             answer = self._query.ask_replica(self._connections, replica, timeout_s)
             if not isinstance(answer, Proven):
                 return answer
-            self._checker.confirm_history(replica, timeout_s)
+            self._checker.confirm_read(replica, timeout_s)
             if self._connections.group.last_recovery == recovery:
                 return answer
 
-    def _ask_followers(self, followers: list[int], end_time: float) -> Proven[T] | None:
+    def _ask_followers_until_deadline(self, followers: list[int]) -> Proven[T] | None:
+        try:
+            return call_until(self._deadline, "the followers' answer", lambda: self._ask_followers(followers))
+        except ReplicaError:
+            return None
+
+    def _ask_followers(self, followers: list[int]) -> Proven[T] | None:
         for follower in followers:
-            if (timeout_s := min(self._request_timeout_s, end_time - time.monotonic())) <= 0:
+            if (timeout_s := min(self._request_timeout_s, self._deadline - time.monotonic())) <= 0:
                 break
             try:
                 if isinstance(answer := self._fetch_confirmed_answer(follower, timeout_s), Proven):
@@ -201,7 +240,7 @@ class QueryRun(Generic[T, Claim]):
         return None
 
     def _describe_outcome(self, outcome: str) -> str:
-        return f"{self._query.description}: {outcome}: {describe_failures(self._failures)}"
+        return f"{self._query.description}: {outcome}: {describe_failures(self._failures.copy())}"
 
     def _run_round(self, epoch: Epoch) -> Proven[T] | Established[T] | None:
         connections, query, timeout_s = self._connections, self._query, self._request_timeout_s

@@ -21,6 +21,9 @@ from .result_proofs import MAX_RESULT_BYTES, BlockResultProof, verify_result_tre
 from .result_verifier import ResultVerifier
 from .services import SERVICE_REFUSAL_ERRORS
 
+MAX_PAGE_MESSAGES = 8192
+MAX_PAGE_SECTIONS = 1024
+
 
 def get_end_index(position: LogPosition | None) -> int:
     return position.summary.first_index + position.summary.message_count if position else 0
@@ -36,9 +39,9 @@ def add_results(
     verifier: ResultVerifier, replica: int, messages: list[LogMessage], block: pb.BlockResults
 ) -> BlockResultProof:
     """Set the results of `messages`, which are verified and of one block."""
-    if len(results := list(block.results)) != len(messages):
-        raise VerificationError(f"page has {len(results)} results for {len(messages)} messages")
-    proof = verifier.verify_proof(replica, block.block_result_proof)
+    if len(block.results) != len(messages):
+        raise VerificationError(f"page has {len(block.results)} results for {len(messages)} messages")
+    results, proof = list(block.results), verifier.verify_proof(replica, block.block_result_proof)
     entries = [(message.index, message.message_id, result) for message, result in zip(messages, results, strict=True)]
     tree = verify_result_tree(proof, entries, block.siblings)
     for message, result in zip(messages, results, strict=True):
@@ -55,6 +58,8 @@ def verify_page(
     """
     if not page.sections and not page.block_proof:
         return VerifiedPage([], None)
+    if len(page.sections) > MAX_PAGE_SECTIONS or sum(len(item.messages) for item in page.sections) > MAX_PAGE_MESSAGES:
+        raise VerificationError(f"page has over {MAX_PAGE_SECTIONS} sections or {MAX_PAGE_MESSAGES} messages")
     summaries, _, epoch = connections.verify_block_proof(replica, page.block_proof)
     if not page.sections:
         message_count = summaries[-1].first_index + summaries[-1].message_count

@@ -4,14 +4,21 @@ Invariant: an accepted proof has f + 1 keys of the current epoch. That epoch is 
 unless a quorum has signed: f hostile members and one key that an unknown later epoch has retired would otherwise
 suffice. A recovery can abandon what a quorum has signed, so the result of a block that the client has not verified
 otherwise also needs a recent confirmation.
+Invariant: a proof with fewer signatures than a quorum is accepted only after all but f members have answered without a
+proof of other results, whose f + 1 signers would include one of them. A member that is down or refuses counts as having
+answered, so results stay readable while only f + 1 services run or have them.
 Memory: MAX_CACHED_CERTIFICATES certificates.
 """
 
 import threading
+import time
 from contextlib import suppress
 
+from . import stockade_pb2 as pb
+from .calls import CallSet
 from .connections import Connections
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
+from .errors import VerificationError
 from .failures import REPLICA_ERRORS, ReplicaError
 from .result_proofs import (
     BlockResultProof,
@@ -74,5 +81,38 @@ class ResultVerifier:
             return
         if not self._checker.confirm_epoch(EPOCH_CHECK_LIFETIME_S if has_quorums else 0):
             raise ReplicaError("unconfirmed", "no quorum confirms that the keys of the result proof are current")
-        for proof in proofs:
-            self._check_proof(proof)
+        if weak_proofs := [proof for proof in proofs if not self._check_proof(proof)]:
+            self._exclude_split(weak_proofs)
+
+    def _exclude_split(self, proofs: list[BlockResultProof]) -> None:
+        epoch, timeout_s = self._connections.group.get_newest_epoch(), self._connections.options.stall_timeout_s
+        deadline, open_count = time.monotonic() + timeout_s, len(epoch.members)
+        calls = CallSet(lambda replica: self._find_disputed_height(replica, proofs, deadline))
+        for member in epoch.members:
+            calls.start_call(member.replica)
+        while open_count > epoch.get_max_faulty():
+            if not calls.open_count or (received := calls.receive_result(deadline - time.monotonic())) is None:
+                raise ReplicaError(
+                    "unconfirmed", f"no quorum has signed the results, and {open_count} members are late"
+                )
+            if isinstance(result := received[1], int):
+                detail = f"the members prove different results at height {result}, so over f services run wrong rules"
+                raise ReplicaError("unconfirmed", detail)
+            open_count -= result is None or result.code not in ("timeout", "busy")
+
+    def _find_disputed_height(self, replica: int, proofs: list[BlockResultProof], deadline: float) -> int | None:
+        """Return the height of a block of `proofs` for which `replica` proves other results."""
+        expected = {proof.summary.first_index: proof for proof in proofs}
+        while expected:
+            request, timeout_s = pb.ResultsRequest(indexes=sorted(expected)), deadline - time.monotonic()
+            blocks = self._connections.call_method(replica, "GetResults", request, pb.ResultsResponse, timeout_s).blocks
+            if not blocks:
+                raise VerificationError("the answer lacks the requested results")
+            for block in blocks:
+                other = decode_block_result_proof(block.block_result_proof)
+                if (proof := expected.pop(other.summary.first_index, None)) is None:
+                    raise VerificationError("the answer has results that were not requested")
+                if other.summary == proof.summary and other.root != proof.root:
+                    self._check_proof(other)
+                    return proof.summary.height
+        return None

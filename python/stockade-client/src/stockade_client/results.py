@@ -8,8 +8,11 @@ import threading
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
+from itertools import count
 
 from . import stockade_pb2 as pb
+from .calls import call_until
 from .codec import Epoch
 from .connections import RETRY_DELAY_S, Connections
 from .epochs import EpochChecker
@@ -39,6 +42,9 @@ class ResultsQuery(Query[list[ProvenResult], None]):
 
     def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Proven[list[ProvenResult]]:
         response = connections.call_method(replica, "GetResults", self._request, pb.ResultsResponse, timeout_s)
+        max_count = len(self._indexes)
+        if len(response.blocks) > max_count or sum(len(block.results) for block in response.blocks) > max_count:
+            raise VerificationError(f"the answer has more than the {max_count} requested results")
         results: list[ProvenResult] = []
         for block in response.blocks:
             proof, message_ids = self._verifier.verify_proof(replica, block.block_result_proof), block.message_ids
@@ -80,18 +86,21 @@ class ResultReader:
         # Of `_unused`, since the last call that read ahead.
         self._hit_count = 0
 
-    def _fetch_results(self, indexes: Sequence[int], needs_quorum: bool = False) -> tuple[list[ProvenResult], Answer]:
+    def _fetch_results(
+        self, indexes: Sequence[int], deadline: float, needs_quorum: bool = False, rotation: int = 0
+    ) -> tuple[list[ProvenResult], Answer]:
         query, group = ResultsQuery(self._verifier, indexes, needs_quorum), self._connections.group
-        results = QueryRun(self._connections, self._checker, query, 0).collect_result()
+        results = QueryRun(self._connections, self._checker, query, rotation, deadline).collect_result()
         # By identity: a hostile member can send several proofs of one height.
         proofs = list({id(result._tree): result._tree.proof for result in results}.values())
         epoch, expires_at = group.get_newest_epoch(), time.monotonic() + READ_AHEAD_LIFETIME_S
         return results, Answer(proofs, epoch, expires_at, self._verifier.has_quorums(proofs))
 
-    def _confirm_answer(self, answer: Answer, are_blocks_verified: bool) -> None:
+    def _confirm_answer(self, answer: Answer, are_blocks_verified: bool, deadline: float) -> None:
         is_epoch_unchanged = answer.epoch is self._connections.group.get_newest_epoch()
         if not (is_epoch_unchanged and (answer.is_confirmed or (answer.has_quorums and are_blocks_verified))):
-            self._verifier.confirm_proofs(answer.proofs, are_blocks_verified=False)
+            confirm_proofs = partial(self._verifier.confirm_proofs, answer.proofs, are_blocks_verified=False)
+            call_until(deadline, "the confirmation of the proofs", confirm_proofs)
             answer.is_confirmed = True
 
     def _pause_or_fail(self, index: int, deadline: float, error: Exception) -> None:
@@ -101,23 +110,34 @@ class ResultReader:
         time.sleep(RETRY_DELAY_S)
 
     def wait_for_results(self, indexes: list[int], verified_blocks: set[bytes]) -> list[ProvenResult]:
-        """`indexes` ascend. `verified_blocks` are the digests of the summaries that receipts have proved."""
+        """`indexes` ascend. `verified_blocks` are the digests of the summaries that receipts have proved.
+
+        The timeout restarts while the service's results advance. The sources take turns, so tiny answers of a hostile
+        one cannot hold the call.
+        """
         results: list[ProvenResult] = []
-        deadline = time.monotonic() + self._connections.options.timeout_s
+        timeout_s, rotations = self._connections.options.timeout_s, count()
+        deadline = time.monotonic() + timeout_s
         while len(results) < len(indexes):
             try:
-                fetched, answer = self._fetch_results(indexes[len(results) : len(results) + MAX_REQUESTED_INDEXES])
-                self._confirm_answer(answer, all(proof.summary.digest in verified_blocks for proof in answer.proofs))
+                requested = indexes[len(results) : len(results) + MAX_REQUESTED_INDEXES]
+                fetched, answer = self._fetch_results(requested, deadline, rotation=next(rotations))
+                are_blocks_verified = all(proof.summary.digest in verified_blocks for proof in answer.proofs)
+                self._confirm_answer(answer, are_blocks_verified, deadline)
             except REPLICA_ERRORS as error:
                 self._pause_or_fail(indexes[len(results)], deadline, error)
                 continue
             results += fetched
-            deadline = time.monotonic() + self._connections.options.timeout_s
+            # After short answers it restarts only once the members have been asked before the followers.
+            if len(fetched) == len(requested) or time.monotonic() > deadline - timeout_s / 2:
+                deadline = time.monotonic() + timeout_s
         return results
 
-    def _take_or_fetch_result(self, index: int, needs_quorum: bool) -> tuple[ProvenResult, Answer]:
+    def _take_or_fetch_result(
+        self, index: int, needs_quorum: bool, deadline: float, rotation: int
+    ) -> tuple[ProvenResult, Answer]:
         if needs_quorum:
-            (result,), answer = self._fetch_results([index], needs_quorum)
+            (result,), answer = self._fetch_results([index], deadline, needs_quorum, rotation)
             return result, answer
         with self._lock:
             is_sequential = self._last_index is not None and 0 < index - self._last_index <= MIN_READ_AHEAD
@@ -127,7 +147,9 @@ class ResultReader:
                 return unused
             read_ahead = min(4 * self._hit_count + MIN_READ_AHEAD * is_sequential, MAX_READ_AHEAD)
             self._hit_count = 0
-        (result, *later_results), answer = self._fetch_results(range(index, index + 1 + read_ahead))
+        (result, *later_results), answer = self._fetch_results(
+            range(index, index + 1 + read_ahead), deadline, rotation=rotation
+        )
         with self._lock:
             if len(self._unused) > MAX_READ_AHEAD:
                 self._unused = {}
@@ -136,11 +158,11 @@ class ResultReader:
 
     def wait_for_result(self, index: int, verified_block: bytes | None, needs_quorum: bool) -> ProvenResult:
         """`verified_block` is the digest of the summary that the message's receipt has proved."""
-        deadline = time.monotonic() + self._connections.options.timeout_s
+        deadline, rotations = time.monotonic() + self._connections.options.timeout_s, count()
         while True:
             try:
-                result, answer = self._take_or_fetch_result(index, needs_quorum)
-                self._confirm_answer(answer, result._tree.proof.summary.digest == verified_block)
+                result, answer = self._take_or_fetch_result(index, needs_quorum, deadline, next(rotations))
+                self._confirm_answer(answer, result._tree.proof.summary.digest == verified_block, deadline)
             except REPLICA_ERRORS as error:
                 self._pause_or_fail(index, deadline, error)
             else:

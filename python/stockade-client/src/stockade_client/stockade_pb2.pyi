@@ -307,16 +307,18 @@ class EpochsRequest(_message.Message):
     def __init__(self, from_epoch: _Optional[int] = ..., is_confirmation_required: _Optional[bool] = ...) -> None: ...
 
 class EpochsResponse(_message.Message):
-    __slots__ = ("genesis", "proofs", "newest_epoch", "signing_id")
+    __slots__ = ("genesis", "proofs", "newest_epoch", "signing_id", "block_time_ms")
     GENESIS_FIELD_NUMBER: _ClassVar[int]
     PROOFS_FIELD_NUMBER: _ClassVar[int]
     NEWEST_EPOCH_FIELD_NUMBER: _ClassVar[int]
     SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     genesis: bytes
     proofs: _containers.RepeatedScalarFieldContainer[bytes]
     newest_epoch: int
     signing_id: bytes
-    def __init__(self, genesis: _Optional[bytes] = ..., proofs: _Optional[_Iterable[bytes]] = ..., newest_epoch: _Optional[int] = ..., signing_id: _Optional[bytes] = ...) -> None: ...
+    block_time_ms: int
+    def __init__(self, genesis: _Optional[bytes] = ..., proofs: _Optional[_Iterable[bytes]] = ..., newest_epoch: _Optional[int] = ..., signing_id: _Optional[bytes] = ..., block_time_ms: _Optional[int] = ...) -> None: ...
 
 class EvidenceRequest(_message.Message):
     __slots__ = ()

@@ -8,14 +8,17 @@ Memory: the chunk, once for each of at most f + 1 concurrent attempts and one co
 
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from queue import Empty, Queue
 from typing import Any
 
 from . import stockade_pb2 as pb
+from .calls import CallSet, call_until
 from .codec import Epoch
 from .connections import RETRY_DELAY_S, Connections
-from .epochs import EpochChecker
+from .epochs import EpochChecker, get_local_time
 from .errors import (
     BusyError,
     ClosedError,
@@ -51,7 +54,7 @@ FAST_UPLINK_LIFETIME_S = 60.0
 SILENCE_CHECK_INTERVAL_S = 0.5
 MAX_RETRY_AFTER_S = 2.0
 MAX_OUTAGE_PAUSE_S = 1.0
-# A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
+# A unary attempt cannot be cancelled, and has no heartbeats that show the progress of an upload.
 MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
 # A replica orders a larger payload in a lane of its own.
 MAX_INLINE_PAYLOAD_BYTES = 32 * 1024
@@ -80,6 +83,9 @@ class ChunkSubmission:
         # The attempt at an avoided `entry`. The message does not depend on it, so it is no reason to delay another.
         self._copy: Stream | None = None
         self._is_saved_by_copy = False
+        # The first attempt, if it has outlasted hedge_delay_s. Its late refusal shows that the message is unadmitted.
+        self._unary_call: CallSet[tuple[Receipt, bool]] | None = None
+        self._deadline = time.monotonic() + self._options.timeout_s
         self._message_ids = [message.compute_id(connections.group.group_id) for message in messages]
         self._pending = set(range(len(messages)))
         self._results: dict[int, Receipt | StockadeError] = {}
@@ -88,7 +94,7 @@ class ChunkSubmission:
         self._attempts: dict[Stream, set[int]] = {}
         self._attempt_epochs: dict[Stream, Epoch] = {}
         # The members that gave each tag each final code during `_epoch`.
-        self._epoch = connections.group.get_newest_epoch()
+        self._epoch = self._unary_epoch = connections.group.get_newest_epoch()
         self._claimants: defaultdict[tuple[int, str], set[int]] = defaultdict(set)
         self._failures: Failures = {}
         self._retry_times: dict[int, float] = {}
@@ -103,7 +109,7 @@ class ChunkSubmission:
         self._upload_bytes = 0
 
     def collect_results(self) -> list[Receipt | StockadeError]:
-        deadline = time.monotonic() + self._options.timeout_s
+        deadline = self._deadline
         try:
             if self._entry is not None and self._is_entry_avoided():
                 self._send_copy_if_due(self._entry)
@@ -119,6 +125,7 @@ class ChunkSubmission:
                         )
                         self._pending.remove(tag)
                     self._fail_pending(OutcomeUnknownError, "no member answers, and the message may be saved")
+                self._collect_unary_result(0)
                 self._settle_claims(deadline)
                 self._settle_busy_replies()
                 if not self._pending:
@@ -140,7 +147,7 @@ class ChunkSubmission:
             for stream in list(self._attempts):
                 self._end_attempt(stream)
         if self._pending and self._connections.includes_honest_member(self._list_congested_replicas()):
-            for tag in self._pending - self._uncertain:
+            for tag in self._list_unadmitted_tags():
                 self._fail_message(tag, BusyError, f"still busy after timeout_s {self._options.timeout_s}")
         self._fail_pending(OutcomeUnknownError, f"no receipt within timeout_s {self._options.timeout_s}")
         return [self._results[tag] for tag in range(len(self._messages))]
@@ -158,25 +165,59 @@ class ChunkSubmission:
         if self._is_small and not is_overloaded and pacer.take_copy_turn(connections.pace.are_hosts_full):
             self._copy = self._start_stream(entry, {0}, ATTEMPT_TIMEOUT_S)
 
-    def _submit_unary(self) -> None:
-        """Make the first attempt as a blocking call, which needs no thread and a third of a stream's CPU time."""
+    def _confirm_block(self, replica: int, tags: list[int], verify_block: Callable[[], ProvenBlock]) -> ProvenBlock:
+        """Return the block that holds the messages of `tags`, unless a recovery has abandoned it."""
+        while True:
+            recovery, block = self._connections.group.last_recovery, verify_block()
+            messages = (self._messages[tag] for tag in tags)
+            self._checker.block_clock.record_receipts(messages, block.summary.timestamp_ms, get_local_time())
+            self._checker.confirm_history(replica, self._options.stall_timeout_s)
+            if self._connections.group.last_recovery == recovery:
+                return block
+
+    def _call_submit(self, replica: int) -> tuple[Receipt, bool]:
+        """Return the receipt, and whether the replica is late."""
         connections, message = self._connections, self._messages[0]
-        replica = connections.rank_replicas(self._rotation)[0] if self._entry is None else self._entry
         request = pb.Submission(payload=message.payload, nonce=message.nonce, expires_at_ms=message.expires_at_ms)
+        timeout_s = min(max(ATTEMPT_TIMEOUT_S, self._options.hedge_delay_s), self._options.timeout_s)
+        response = connections.call_method(replica, "Submit", request, pb.SubmitResponse, timeout_s)
+        receipts: list[Receipt] = []
+
+        def verify_block() -> ProvenBlock:
+            receipts.append(connections.verify_receipt(replica, response.receipt, message))
+            return receipts[-1]._block
+
+        self._confirm_block(replica, [0], verify_block)
+        return receipts[-1], response.is_late
+
+    def _submit_unary(self) -> None:
+        """Make the first attempt as a blocking call of a reused thread, which needs far less CPU time than a stream."""
+        connections = self._connections
+        replica = connections.rank_replicas(self._rotation)[0] if self._entry is None else self._entry
         timeout_s = min(self._options.hedge_delay_s, self._options.timeout_s)
         connections.lateness.record_attempt(replica)
         pacer, started_at, latency_s = connections.copy_pacers[replica], time.monotonic(), None
-        try:
-            response = connections.call_method(replica, "Submit", request, pb.SubmitResponse, timeout_s)
-            self._results[0] = connections.verify_receipt(replica, response.receipt, message)
-            connections.lateness.record_reply(replica, response.is_late)
-            self._pending.clear()
+        self._unary_call = CallSet(self._call_submit)
+        self._unary_call.start_call(replica)
+        if not self._collect_unary_result(timeout_s):
+            self._record_failure(replica, ReplicaError("timeout", f"no receipt within {timeout_s} s"))
+        elif not self._pending:
             pacer.record_latency(latency_s := time.monotonic() - started_at)
-        except REPLICA_ERRORS as cause:
-            error = convert_error(cause)
-            self._record_failure(replica, error)
-            self._record_claims(replica, {0}, error.code, self._epoch)
         pacer.record_outcome(latency_s, timeout_s)
+
+    def _collect_unary_result(self, timeout_s: float) -> bool:
+        """Return whether the unary attempt has ended during this call."""
+        if not (received := self._unary_call and self._unary_call.receive_result(timeout_s)):
+            return False
+        self._unary_call, (replica, result) = None, received
+        if isinstance(result, ReplicaError):
+            self._record_failure(replica, result)
+            self._record_claims(replica, {0}, result.code, self._unary_epoch)
+        else:
+            self._results[0] = result[0]
+            self._connections.lateness.record_reply(replica, result[1])
+            self._pending.clear()
+        return True
 
     def _fail_message(self, tag: int, error_type: type[StockadeError], description: str) -> None:
         message = self._messages[tag]
@@ -294,11 +335,13 @@ class ChunkSubmission:
                 self._handle_saved(stream, saved)
             self._connections.lateness.record_reply(stream.replica, response.is_late)
             for refusal in response.refusals:
+                if not (unanswered := self._attempts[stream]):
+                    break
+                if len(refusal.tags) > len(self._messages) or unanswered.isdisjoint(refusal.tags):
+                    raise VerificationError("a refusal names no outstanding tag, or too many")
                 error = ReplicaError(ERROR_CODE_NAMES.get(refusal.code, "unspecified"), refusal.message)
                 retry_after_s, tags = refusal.retry_after_ms / 1000 or RETRY_DELAY_S, set(refusal.tags)
-                self._record_failure(
-                    stream.replica, error, retry_after_s, is_large=bool(tags) and tags <= self._large_tags
-                )
+                self._record_failure(stream.replica, error, retry_after_s, is_large=tags <= self._large_tags)
                 self._handle_refusal(stream, tags, error.code)
             stream.acknowledge_response()
         except REPLICA_ERRORS as cause:
@@ -324,16 +367,23 @@ class ChunkSubmission:
             self._hedge_time = max(self._hedge_time, min(now, latest_time) + UPLOAD_PROGRESS_LIFETIME_S)
 
     def _handle_saved(self, stream: Stream, saved: pb.SavedGroup) -> None:
-        tags, leaf_indexes, unanswered = list(saved.tags), list(saved.leaf_indexes), self._attempts[stream]
-        if len(tags) != len(leaf_indexes) or not unanswered.issuperset(tags):
+        unanswered = self._attempts[stream]
+        if not (0 < len(saved.tags) == len(saved.leaf_indexes) <= len(unanswered) and unanswered >= set(saved.tags)):
             raise VerificationError("result has tags that were not submitted, or no leaf index for each")
+        tags, leaf_indexes = list(saved.tags), list(saved.leaf_indexes)
         message_ids = [self._message_ids[tag] for tag in tags]
         leaves = dict(zip(leaf_indexes, message_ids, strict=True))
         if [leaves[leaf_index] for leaf_index in leaf_indexes] != message_ids:
             raise VerificationError("result gives two messages the same leaf index")
-        (summary, *_), block_proof, _ = self._connections.verify_block_proof(stream.replica, saved.block_proof)
-        levels = verify_multiproof(leaves, summary.message_count, saved.siblings, summary.root)
-        block, first_index, height = ProvenBlock(summary, block_proof, levels), summary.first_index, summary.height
+
+        def verify_block() -> ProvenBlock:
+            (summary, *_), block_proof, _ = self._connections.verify_block_proof(stream.replica, saved.block_proof)
+            levels = verify_multiproof(leaves, summary.message_count, saved.siblings, summary.root)
+            return ProvenBlock(summary, block_proof, levels)
+
+        confirm_block = partial(self._confirm_block, stream.replica, tags, verify_block)
+        block = call_until(self._deadline, "the verification of a receipt", confirm_block)
+        first_index, height = block.summary.first_index, block.summary.height
         for tag, message_id, leaf_index in zip(tags, message_ids, leaf_indexes, strict=True):
             self._results[tag] = Receipt(message_id, first_index + leaf_index, height, block)
         unanswered.difference_update(tags)
@@ -360,7 +410,7 @@ class ChunkSubmission:
                 self._claimants[tag, code].add(replica)
 
     def _list_unadmitted_tags(self) -> set[int]:
-        return self._pending.difference(self._uncertain, *self._attempts.values())
+        return set() if self._unary_call else self._pending.difference(self._uncertain, *self._attempts.values())
 
     def _list_claimants(self, tag: int) -> set[int]:
         return {replica for code in FINAL_ERRORS for replica in self._claimants.get((tag, code), ())}
@@ -385,12 +435,12 @@ class ChunkSubmission:
             # A rejection says nothing about a copy that another replica has admitted.
             and tag in (unadmitted if FINAL_ERRORS[code] is InvalidMessageError else self._pending)
         ]
-        is_confirmed = bool(established) and self._checker.confirm_epoch(0)
+        is_confirmed = bool(established) and self._checker.confirm_epoch(0, deadline)
         passed_expiries = (self._messages[tag].expires_at_ms for tag, code in established if code == "expired")
         if is_confirmed and max(passed_expiries, default=0) >= self._connections.estimate_block_time_ms():
             # Block time is ahead of the local clock. Later expiries count from the block that this query verifies.
             with suppress(StockadeError):
-                QueryRun(self._connections, self._checker, LogEndQuery(), self._rotation).collect_result()
+                QueryRun(self._connections, self._checker, LogEndQuery(), self._rotation, deadline).collect_result()
         if (newest := self._connections.group.get_newest_epoch()) is not epoch:
             self._epoch = newest
             self._claimants.clear()

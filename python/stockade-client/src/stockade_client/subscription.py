@@ -9,16 +9,26 @@ Memory: three pages.
 """
 
 import math
+import threading
 import time
 from collections import deque
 from queue import Empty, Queue
 from typing import Any, Self
 
 from . import stockade_pb2 as pb
+from .calls import CallSet
 from .connections import FIRST_FOLLOWER_ID, RETRY_DELAY_S, Connections, LogPosition
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
 from .errors import ClosedError, HistoryReplacedError, NotFoundError, PrunedError, UnavailableError
-from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
+from .failures import (
+    REPLICA_ERRORS,
+    Failures,
+    ReplicaError,
+    convert_error,
+    describe_failures,
+    is_host_down,
+    list_claimants,
+)
 from .follower_answers import FollowerAnswers
 from .messages import LogMessage
 from .queries import is_refusal_established
@@ -50,7 +60,9 @@ class Subscription:
         self._connections, self._checker, self._verifier = connections, checker, verifier
         # The epoch of this round, in which each member is tried once.
         self._epoch = connections.group.get_newest_epoch()
-        self._stream_index = from_index
+        self._stream_index = self._next_index = from_index
+        # Runs the steps of a call with a timeout, which a replica can delay. The next call collects a late result.
+        self._steps: CallSet[list[LogMessage]] | None = None
         # The value of `_stream_index` when this round began.
         self._round_index = from_index
         # The value of `new_range_count` when this round began.
@@ -98,7 +110,7 @@ class Subscription:
     @property
     def next_index(self) -> int:
         """The index of the next message to be returned. Pass it to `subscribe` to resume later."""
-        return self._stream_index - len(self._buffer)
+        return self._next_index - len(self._buffer)
 
     @property
     def outage(self) -> UnavailableError | None:
@@ -137,6 +149,28 @@ class Subscription:
         messages = list(self._buffer)
         self._buffer.clear()
         deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        while not messages:
+            if timeout_s is None and self._steps is None:
+                messages = self._run_steps(deadline)
+            else:
+                messages = self._wait_for_steps(deadline)
+            self._next_index += len(messages)
+            if time.monotonic() >= deadline:
+                break
+        return messages
+
+    def _wait_for_steps(self, deadline: float) -> list[LogMessage]:
+        if (steps := self._steps) is None:
+            steps = self._steps = CallSet(lambda _: self._run_steps(deadline))
+            steps.start_call(0)
+        try:
+            received = steps.receive_result(min(deadline - time.monotonic() + RETRY_DELAY_S, threading.TIMEOUT_MAX))
+        finally:
+            self._steps = steps if steps.open_count else None
+        return received[1] if received and isinstance(received[1], list) else []
+
+    def _run_steps(self, deadline: float) -> list[LogMessage]:
+        messages: list[LogMessage] = []
         while not messages:
             if self._is_closed:
                 self.close()
@@ -236,13 +270,18 @@ class Subscription:
             if self._timeout_factor > MAX_STALL_TIMEOUT_FACTOR:
                 self._limit_index = max(self._limit_index, 1)
             self._slow_replicas.clear()
-        if connections.is_misconfigured(self._failures):
+        if connections.is_misconfigured(self._failures) and not self._is_group_down():
             raise connections.describe_misconfiguration("subscription", self._failures)
         if self._failing_since is None:
             self._failing_since = now
         if now - self._failing_since >= connections.options.stall_timeout_s or self._has_every_member_failed():
             causes = describe_failures(self._failures) + self._checker.describe_history_failure()
             self._outage = UnavailableError(f"no replica serves the subscription: {causes}")
+
+    def _is_group_down(self) -> bool:
+        """Return whether at most f members accept connections. More show a wrong configuration, as of TLS."""
+        accepting = {replica for replica, error in self._failures.items() if not is_host_down(error)}
+        return not self._connections.includes_honest_member(accepting)
 
     def _double_timeout(self, max_factor: int) -> None:
         self._timeout_factor = max(min(2 * self._timeout_factor, max_factor), self._timeout_factor)
@@ -343,15 +382,17 @@ class Subscription:
         self._waiting_since = None
         self._stream.acknowledge_response()
         messages, position = verify_page(self._connections, replica, response, self._stream_index, self._verifier)
-        if messages:
-            self._checker.confirm_history(replica, stall_timeout_s)
+        # An empty page also sets the position, if it proves more of the log.
+        has_new_position = bool(messages) or get_end_index(position) > get_end_index(self._position)
+        if has_new_position:
+            self._checker.confirm_read(replica, stall_timeout_s)
         self._has_received_page = True
         self._silent_replicas.clear()
         self._slow_replicas.clear()
         # Verifying the page may have revealed a recovery.
         if self._has_unchecked_recovery():
             return []
-        if messages or get_end_index(position) > get_end_index(self._position):
+        if has_new_position:
             self._position = position
         timestamp_ms = position.summary.timestamp_ms if position else 0
         # Verifying an empty page counts as waiting, since a replica could send them without pause.

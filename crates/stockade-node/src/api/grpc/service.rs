@@ -22,7 +22,7 @@ use crate::api::{
         encode_json,
     },
 };
-use crate::service::ProofNeed;
+use crate::{node_status::get_unix_ms, service::ProofNeed};
 
 type GrpcResult<T> = Result<Response<T>, Status>;
 
@@ -279,7 +279,10 @@ impl Stockade for GrpcService {
         let (genesis, newest_epoch) =
             (encode(&epochs.get_genesis().epoch).into(), epochs.get_newest().epoch.number);
         let signing_id = proto::encode_digests(&[epochs.get_newest().signing_id]);
-        Ok(Response::new(proto::EpochsResponse { genesis, proofs, newest_epoch, signing_id }))
+        let delivered_at_ms =
+            self.api.progress.get_delivered_summary().map_or(0, |summary| summary.timestamp_ms);
+        let block_time_ms = get_unix_ms().max(delivered_at_ms);
+        Ok(Response::new(proto::EpochsResponse { genesis, proofs, newest_epoch, signing_id, block_time_ms }))
     }
 
     async fn get_evidence(

@@ -28,7 +28,6 @@ use crate::{
 
 /// A page ends after the message that reaches this size.
 pub const MAX_PAGE_BYTES: usize = 1 << 20;
-const MAX_PAGE_MESSAGES: usize = 8192;
 /// Bounds the summaries of a page's proof. One certificate proves all of its blocks.
 const MAX_PAGE_BLOCKS: usize = 1024;
 const MAX_PAGE_IDS: usize = 1 << 16;
@@ -245,7 +244,7 @@ impl History {
                 (certified_height > 0).then(|| self.reader.read_block_proof(certified_height)).transpose()?;
             return Ok(Page { sections: Vec::new(), proof });
         };
-        let page_end_index = from_index + clamp_limit(limit, MAX_PAGE_MESSAGES) as u64;
+        let page_end_index = from_index + clamp_limit(limit, stockade_proto::MAX_PAGE_MESSAGES) as u64;
         let end_index = page_end_index.min(self.reader.get_message_count());
         let (mut next_index, mut remaining_bytes) = (from_index, max_bytes);
         let (mut sections, mut summaries) = (Vec::new(), Vec::new());

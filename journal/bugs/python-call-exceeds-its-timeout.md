@@ -1,0 +1,16 @@
+# Hostile replies held a Python call beyond its timeout
+
+A model tester showed six cases on processes. The common cause was work, or a further call, in the caller's thread and outside its deadline.
+
+| Symptom | Fix |
+|---|---|
+| 4,000,000 refusals without a tag held a submission for 41 to 60 s | The attempt ends at the first one. Replies are limited to 4 MiB, as in Rust |
+| A page that claimed 8,000,000 messages took 28 to 43 s and 3 GiB | Both libraries compare the counts of messages, tags and results with their limits before hashing |
+| A follower that sent one message per 2 s held a read for 33 minutes | One deadline covers all pages. The members are asked after 0.4 s, and first once a quarter of the timeout has passed |
+| Without a quorum, a lookup took over twice its timeout | Epoch checks, the verification of receipts and a subscription's poll run in a worker, which the caller leaves at its deadline |
+| With grpcio 1.60 and 1.76, 2 MB of gzip took up to 4 GiB | Decompression is disabled |
+| A message that every member refused late ended as `outcome_unknown` | The first attempt was cancelled at the hedge delay, so its refusal never arrived. It now continues in a worker |
+
+**Cost.** A read of many pages now fails at `timeout_s`; it had one timeout per page. Each small submission and each poll passes through a reused thread.
+
+**Tests.** `test_hostile_replies.py`, `test_reports_busy_if_every_member_replies_busy_after_a_deferral`.
