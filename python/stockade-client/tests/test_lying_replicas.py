@@ -183,6 +183,8 @@ def test_names_forbidden_call(create_mocked_client):
 def create_late_busy_handlers():
     def delay_handler(handle_call):
         def handle_late(*arguments):
+            # Like a replica, it opens a stream at once.
+            arguments[2].send_initial_metadata([])
             time.sleep(4)
             return handle_call(*arguments)
 

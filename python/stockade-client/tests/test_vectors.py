@@ -62,7 +62,7 @@ def verify_receipt_cases(group_file, cases):
     group = Group.from_toml(group_file)
     for case in cases:
         try:
-            receipt = verify_receipt(group, bytes.fromhex(case["receipt"]))
+            receipt = verify_receipt(group, bytes.fromhex(case["receipt"]), allow_unconfirmed=True)
         except VerificationError:
             assert not case["is_valid"], case["name"]
         else:
@@ -120,7 +120,7 @@ def test_rejects_every_truncation_and_changed_byte_of_receipt(vectors):
         changed_byte = bytes([byte ^ generator.randrange(1, 256)])
         for mutated in (encoding[:offset], encoding[:offset] + changed_byte + encoding[offset + 1 :]):
             with pytest.raises(VerificationError):
-                verify_receipt(group, mutated)
+                verify_receipt(group, mutated, allow_unconfirmed=True)
 
 
 def test_reads_group_file_with_bom_and_crlf(vectors, tmp_path):

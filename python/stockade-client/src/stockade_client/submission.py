@@ -29,7 +29,15 @@ from .errors import (
     StockadeError,
     VerificationError,
 )
-from .failures import ERROR_CODE_NAMES, REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures
+from .failures import (
+    ERROR_CODE_NAMES,
+    REPLICA_ERRORS,
+    Failures,
+    ReplicaError,
+    convert_error,
+    describe_failures,
+    list_claimants,
+)
 from .hashing import verify_multiproof
 from .messages import Message
 from .queries import QueryRun
@@ -104,7 +112,7 @@ class ChunkSubmission:
         # No attempt starts earlier, because the expiries are too far ahead until then, or the group is unavailable.
         self._resume_time = 0.0
         self._busy_tags: set[int] = set()
-        self._busy_reply_count = 0
+        self._busy_reply_count, self._max_busy_delay_s = 0, 0.0
         # The payload bytes of the newest streamed attempt.
         self._upload_bytes = 0
 
@@ -238,7 +246,7 @@ class ChunkSubmission:
         if self._connections.includes_honest_member(active | self._failures.keys()):
             # A stale membership can cause this many failures.
             self._checker.refresh_epoch()
-        if self._connections.includes_honest_member(active):
+        if self._connections.includes_honest_member(active) or self._is_busy_verdict_due(active):
             return now + RETRY_DELAY_S
         excluded = {tag: self._list_excluded_replicas(tag) for tag in self._pending} if self._claimants else {}
         skipped = {stream.replica for stream in self._attempts}
@@ -261,6 +269,23 @@ class ChunkSubmission:
         transfer_s = byte_count * (2 * TRANSFER_S_PER_BYTE if active else FIRST_TRANSFER_S_PER_BYTE)
         self._hedge_time = now + self._options.hedge_delay_s + transfer_s
         return now
+
+    def _is_busy_verdict_due(self, active: set[int]) -> bool:
+        """Return whether only open attempts delay `BusyError`. Overlapping retries would delay it until the timeout.
+
+        An open attempt gets twice the time of the slowest `busy` reply, so a silent member delays no prompt retry.
+        """
+        min_started_at = time.monotonic() - 2 * self._max_busy_delay_s
+        return (
+            not self._options.retries_busy
+            and any(stream.started_at > min_started_at for stream in self._attempts)
+            and self._pending <= self._busy_tags - self._uncertain
+            and self._list_untried_replicas() <= active
+            and self._connections.includes_honest_member(self._list_busy_replicas())
+        )
+
+    def _list_busy_replicas(self) -> set[int]:
+        return self._list_congested_replicas() | list_claimants(self._failures, "busy")
 
     def _start_stream(self, replica: int, tags: set[int], timeout_s: float) -> Stream | None:
         try:
@@ -396,6 +421,8 @@ class ChunkSubmission:
                 self._connections.avoid_replica(earlier_stream.replica)
 
     def _handle_refusal(self, stream: Stream, tags: set[int], code: str) -> None:
+        if code == "busy":
+            self._max_busy_delay_s = max(self._max_busy_delay_s, time.monotonic() - stream.started_at)
         tags &= self._attempts[stream]
         self._attempts[stream] -= tags
         self._record_claims(stream.replica, tags, code, self._attempt_epochs[stream])
@@ -471,7 +498,7 @@ class ChunkSubmission:
     def _settle_busy_replies(self) -> None:
         if self._options.retries_busy or not self._busy_tags or self._list_untried_replicas():
             return
-        if self._connections.includes_honest_member(congested := self._list_congested_replicas()):
+        if self._connections.includes_honest_member(congested := self._list_busy_replicas()):
             self._checker.refresh_epoch()
             for tag in self._busy_tags & self._list_unadmitted_tags():
                 self._fail_message(tag, BusyError, f"replicas {sorted(congested)} are busy")
