@@ -33,7 +33,7 @@ pub(super) struct VoteRepair {
     /// The request that became necessary, and when.
     pending: Option<(CertificateRequest, Instant)>,
     requested_at: Instant,
-    /// The members that have not answered their last request.
+    /// The members that have supplied no useful certificate since their last request.
     unanswering_members: MemberSet,
 }
 
@@ -86,7 +86,7 @@ impl Orderer {
         Some((holder, request))
     }
 
-    /// Records that a certificate of `peer` has arrived, whether or not it is still useful.
+    /// Records that a verified certificate of `peer` has raised a height.
     pub fn record_certificate_sender(&mut self, peer: ReplicaId) {
         self.vote_repair.unanswering_members.remove(peer);
     }
@@ -109,6 +109,7 @@ impl Orderer {
     pub fn handle_prepare_certificate(
         &mut self,
         context: &Context,
+        peer: ReplicaId,
         certificate: &PrepareCertificate,
     ) -> Result<(), Reason> {
         let block = certificate.block;
@@ -119,7 +120,11 @@ impl Orderer {
             // A correct member sends only a certificate that it verified against the same epoch.
             certificate.verify(context.membership).map_err(|_| Reason::InvalidSignature)?;
             self.votes.insert_prepare_certificate(certificate);
+            let previous_height = self.get_prepared_height();
             self.form_certificates(context);
+            if self.get_prepared_height() > previous_height {
+                self.record_certificate_sender(peer);
+            }
         }
         Ok(())
     }

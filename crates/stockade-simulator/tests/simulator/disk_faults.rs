@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stockade_replica::wire::Frame;
 use stockade_simulator::{
     Config, DiskFault, FIRST_DISK_FAULT_SEED, Fault, HostId, Invariant, MembershipChange, RetentionConfig,
     Simulation, Violation, sweep_seeds,
@@ -146,6 +147,24 @@ fn replace_archive(simulation: &mut Simulation) -> TestResult {
     let change =
         MembershipChange::AddLearners { learners: vec![to_replica(4)], removed: vec![to_replica(3)] };
     simulation.apply_fault(Fault::ChangeMembership(change))
+}
+
+/// It would forward them once it has space again.
+#[test]
+fn member_with_a_full_disk_keeps_no_slices() -> TestResult {
+    let mut simulation = start_group(create_config(&[3], 0))?;
+    simulation.apply_fault(FILL_ARCHIVE)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    let log = FrameLog::install(&mut simulation, |_, receiver, frame| {
+        receiver != 3 || !matches!(frame, Frame::Symbol(_))
+    });
+    simulation.run_for(Duration::from_millis(300))?;
+    simulation
+        .apply_fault(Fault::Disk { host: 3, fault: DiskFault::LimitSpace { free_block_count: 1_000 } })?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert!(log.has_status(|sender, _| sender == 3));
+    assert!(!log.has_frame(|sender, frame| sender == 3 && matches!(frame, Frame::Symbol(_))));
+    Ok(())
 }
 
 /// Its inventory alone would grant credit only every 10 s.

@@ -1,7 +1,8 @@
 //! Commit votes that pass through the leader, and certificates that are fetched.
 
-use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
+use stockade_consensus::Phase;
 use stockade_replica::wire::{CertificateRequest, Control, Frame};
 use stockade_simulator::{FIRST_FULL_HOST_SEED, Fault, HostId, Simulation, Violation, sweep_seeds};
 use stockade_types::{BlockRef, PrepareCertificate, Signature};
@@ -160,6 +161,37 @@ fn stalled_link_does_not_stop_a_group_that_needs_every_vote() -> TestResult {
             p99 < baseline + Duration::from_millis(150),
             "{sender} to {receiver}: {p99:?} against {baseline:?}"
         );
+    }
+    Ok(())
+}
+
+/// The link between hosts 2 and 3 fails. Host 5 is nearest to all, and shows only them its commit votes.
+#[test]
+fn useless_answers_of_the_nearest_member_do_not_end_the_repair_of_votes() -> TestResult {
+    let mut simulation = start_paced_group(Duration::from_millis(40), 1)?;
+    simulation.mark_hostile(5);
+    (0..5).for_each(|host| simulation.set_round_trip(host, 5, Duration::from_millis(10)));
+    simulation.run_for(Duration::from_secs(2))?;
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        if let Frame::Control { body, .. } = frame
+            && sender == 5
+        {
+            match body {
+                Control::Certificate(certificate) => Arc::make_mut(certificate).block.height = 1,
+                Control::PrepareCertificate(certificate) => Arc::make_mut(certificate).block.height = 1,
+                Control::Status(status) if [2, 3].contains(&receiver) => {
+                    status.votes.retain(|vote| vote.phase == Phase::Commit)
+                }
+                Control::Status(status) => status.votes.clear(),
+                _ => {}
+            }
+        }
+        ![(2, 3), (3, 2)].contains(&(sender, receiver))
+    });
+    for second in 0..6 {
+        let height = simulation.get_blocks().len();
+        simulation.run_for(Duration::from_secs(1))?;
+        assert!(simulation.get_blocks().len() > height, "no block is final in second {second}");
     }
     Ok(())
 }
