@@ -118,7 +118,7 @@ impl Model {
                 } else {
                     Duration::ZERO
                 },
-                pins_falsely: !is_slow,
+                pins_falsely: true,
             };
         }
     }
