@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - The target's results do not change, and the source is only read, so its replica may run.
+//! - Results that the source's group contradicts are suspended in the target, since the source may withdraw them later.
 //! - The report names each result of the selected heights that the source has and the target does not get.
 //!
 //! Memory: the entries of one segment, or the certificates of one file, and the ranges of the report.
@@ -101,7 +102,8 @@ fn copy_all_results(
     log: Option<TargetLog>,
 ) -> io::Result<ResultCopyReport> {
     let source = source_data_directory.join(RESULT_DIRECTORY);
-    let withdrawals = Withdrawals::read_from(&source)?;
+    let mut withdrawals = Withdrawals::read_from(&source)?;
+    withdrawals.suspend_contradicted_heights(source_data_directory)?;
     let mut copy = ResultCopy {
         target: ResultStore::open(target_data_directory, SEGMENT_BYTES)?,
         max_height,
@@ -112,7 +114,8 @@ fn copy_all_results(
         report: ResultCopyReport::default(),
     };
     // Elsewhere, the target can have right results, or get them from its peers.
-    let appended_heights = HeightRanges::from(copy.target.get_last_height().saturating_add(1)..=max_height);
+    let appended_heights =
+        HeightRanges::from(copy.target.find_highest_height()?.saturating_add(1)..=max_height);
     copy.target.withdraw_heights(&withdrawals.permanent.compute_intersection(&appended_heights))?;
     copy.target.suspend_heights(&withdrawals.suspended.compute_intersection(&appended_heights))?;
     let entry_loss = visit_segments(&source, |blocks| copy.copy_blocks(blocks))?;

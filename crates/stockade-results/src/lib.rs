@@ -51,5 +51,8 @@ pub use serving::{FAILED_RESPONSE, MAX_RESPONSE_BYTES};
 pub use signatures::SignerGoal;
 pub use store::{ResultLookup, ResultStore};
 
+/// In the data directory, while the replica has found its service to be wrong. Its JSON field `contradiction` is a
+/// [`Contradiction`].
+pub const FINDINGS_FILE: &str = "service-findings.json";
 /// Below the data directory. It exists only if a service has returned results.
 pub const RESULT_DIRECTORY: &str = "results";

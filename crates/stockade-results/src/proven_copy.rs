@@ -74,8 +74,8 @@ pub fn copy_proven_results(
         copy.stored_statements.clear();
         for stored in blocks {
             let height = stored.entry.get_height();
-            if withdrawals.contains_height(height) {
-                let is_suspended = withdrawals.suspended.contains_height(height);
+            let is_suspended = withdrawals.suspended.contains_height(height);
+            if withdrawals.contains_height(height) && !(is_suspended && copy.has_quorum_proof(&stored)?) {
                 copy.report
                     .omissions
                     .unproven_indexes
@@ -155,6 +155,13 @@ impl ProvenCopy<'_> {
         };
         omitted_indexes.insert_range(entry.get_indexes());
         Ok(None)
+    }
+
+    fn has_quorum_proof(&mut self, stored: &StoredBlock) -> io::Result<bool> {
+        let proof = self.find_proof(stored.entry.to_block_results())?;
+        Ok(
+            matches!(proof, ProofLookup::Verified(certified) if certified.certificate.has_current_quorum(self.log.epochs)),
+        )
     }
 
     fn find_proof(&mut self, block: BlockResults) -> io::Result<ProofLookup> {

@@ -4,11 +4,13 @@
 //! reconciler has confirmed or withdrawn each block. A crash leaves a height suspended, never unmarked.
 //! Memory: one range per run of such blocks.
 
-use std::{io, ops::RangeInclusive, path::Path};
+use std::{fs, io, ops::RangeInclusive, path::Path};
 
 use stockade_types::{HeightRanges, is_bug_planted};
 
-use crate::{ResultProver, ResultStore, SignerGoal, certificates::iter_windows, files};
+use crate::{
+    Contradiction, FINDINGS_FILE, ResultProver, ResultStore, SignerGoal, certificates::iter_windows, files,
+};
 
 const WITHDRAWAL_SUFFIX: &str = ".withdrawn";
 const SUSPENSION_SUFFIX: &str = ".suspended";
@@ -38,6 +40,21 @@ impl Withdrawals {
         let suspended = HeightRanges::from_iter(list_ranges(directory, SUSPENSION_SUFFIX)?);
         let permanent = HeightRanges::from_iter(list_ranges(directory, WITHDRAWAL_SUFFIX)?);
         Ok(Self { suspended: suspended.compute_difference(&permanent), permanent })
+    }
+
+    /// Adds the heights of the [`Contradiction`] that the replica has stored in `data_directory`.
+    pub fn suspend_contradicted_heights(&mut self, data_directory: &Path) -> io::Result<()> {
+        #[derive(serde::Deserialize)]
+        struct Findings {
+            contradiction: Option<Contradiction>,
+        }
+        let findings: Findings = match fs::read(data_directory.join(FINDINGS_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => serde_json::from_slice(&result?)?,
+        };
+        self.suspended.extend(findings.contradiction.map(|found| found.first_height..=found.last_height));
+        self.suspended = self.suspended.compute_difference(&self.permanent);
+        Ok(())
     }
 
     pub fn contains_height(&self, height: u64) -> bool {

@@ -11,8 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use stockade_results::Contradiction;
-
-pub(super) const FINDINGS_FILE: &str = "service-findings.json";
+pub(super) use stockade_results::FINDINGS_FILE;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Findings {

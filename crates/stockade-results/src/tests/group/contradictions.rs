@@ -3,7 +3,10 @@
 use stockade_types::{HeightRanges, MemberSet, ReplicaId};
 
 use super::{BLOCK_COUNT, Behavior, Group, MEMBER_COUNT, list_result_heights};
-use crate::{Contradiction, LogPosition, ResultHolding, ResultProver, ResultReconciler};
+use crate::{
+    Contradiction, LogPosition, ResultHolding, ResultProver, ResultReconciler, copy_proven_results,
+    copy_results, copy_trusted_results, tests::Replica,
+};
 
 const WRONG_HEIGHT: u64 = 12;
 
@@ -238,4 +241,40 @@ fn follower_keeps_a_result_that_f_members_withdraw_or_that_f_plus_one_still_stat
             );
         }
     }
+}
+
+/// Without a split, a quorum has signed the block that the finding names.
+#[test]
+fn backup_of_a_contradicted_member_restores_only_the_results_that_a_quorum_has_signed() {
+    for is_split in [true, false] {
+        let mut group =
+            Group::new(|index, height| Some(u8::from(is_split && index > 3 && height == WRONG_HEIGHT)));
+        group.run_for(30);
+        let (source, heights) = (group.members[4].replica.directory.path(), (1..=BLOCK_COUNT).into());
+        let count_restored_blocks = || {
+            let (backup, target) = (Replica::new(), Replica::new());
+            copy_results(source, backup.directory.path(), u64::MAX).unwrap();
+            let log = group.get_target_log(&heights);
+            copy_proven_results(backup.directory.path(), target.directory.path(), log)
+                .unwrap()
+                .copied_block_count
+        };
+        let proven_count = count_restored_blocks();
+        let findings = serde_json::json!({"contradiction": create_contradiction(false)});
+        std::fs::write(source.join(crate::FINDINGS_FILE), findings.to_string()).unwrap();
+        assert_eq!(count_restored_blocks(), proven_count - u64::from(is_split), "is_split={is_split}");
+    }
+}
+
+#[test]
+fn trusted_copy_withdraws_no_result_that_an_earlier_restore_has_added() {
+    let (mut group, mut target) = (Group::new(|_, _| Some(0)), Replica::new());
+    group.run_for(30);
+    let (heights, repaired) = ((1..=BLOCK_COUNT).into(), &group.members[1].replica);
+    let log = group.get_target_log(&heights);
+    copy_proven_results(group.members[0].replica.directory.path(), target.directory.path(), log).unwrap();
+    repaired.store.withdraw_results(WRONG_HEIGHT).unwrap();
+    copy_trusted_results(repaired.directory.path(), target.directory.path(), log).unwrap();
+    target.reopen_store();
+    assert!(!target.store.is_withdrawn(WRONG_HEIGHT));
 }

@@ -93,8 +93,9 @@ impl Sweep {
         let mut leads =
             Vec::from_iter(claims.filter_map(|(_, claim)| first_height.checked_sub(claim.first_height)));
         leads.sort_unstable();
-        // `f` false claims cannot shorten it.
-        let lead = *leads.get(context.epochs.get_newest().thresholds.max_faulty).or(leads.last())?;
+        // `f` false claims cannot shorten it. If only `f` correct peers hold these blocks, their pins keep them.
+        let lead = leads.get(context.epochs.get_newest().thresholds.max_faulty).copied();
+        let lead = lead.unwrap_or(LEAD_PER_JOB * MAX_LISTED_BLOCKS);
         let last_height =
             first_height + (lead / LEAD_PER_JOB).min(MAX_LISTED_BLOCKS - BLOCKS_PER_CERTIFICATE);
         let aligned_height = (last_height + 1).next_multiple_of(BLOCKS_PER_CERTIFICATE) - 1;
@@ -123,5 +124,39 @@ impl Sweep {
         let Some(proof) = job.proof.as_ref().filter(|_| job.certificate.is_none()) else { return Vec::new() };
         self.certificates.insert(proof.certificate.block.height, Arc::new(proof.certificate.clone()));
         proof.summaries.iter().copied().map(HistoryItem::Summary).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{Instant, testing::TestGroup};
+
+    use super::*;
+    use crate::Inventory;
+
+    #[test]
+    fn only_f_plus_one_claims_of_pruning_shorten_a_window() {
+        let (group, targets) = (TestGroup::new(7), HeightRanges::from(1_024..=9_000));
+        let inventory =
+            Inventory { held_ranges: targets.clone(), has_retention: true, ..Inventory::default() };
+        for (claim_count, expected) in
+            [(1, MAX_LISTED_BLOCKS), (2, MAX_LISTED_BLOCKS), (3, BLOCKS_PER_CERTIFICATE)]
+        {
+            let peers = (1..=claim_count).map(ReplicaId::from_index);
+            let context = PassContext {
+                now: Instant(0),
+                epochs: &group.epochs,
+                targets: &targets,
+                expired_height: 0,
+                claims: &peers
+                    .clone()
+                    .map(|peer| (peer, Claim::from_inventory(Some(&inventory), &targets)))
+                    .collect(),
+                available: peers.collect(),
+                exhausted: MemberSet::EMPTY,
+            };
+            let window = Sweep::default().find_window(&context).unwrap();
+            assert_eq!(window.heights.count() as u64, expected, "claim_count={claim_count}");
+        }
     }
 }
