@@ -24,6 +24,7 @@ import durability_scenarios  # noqa: F401
 import library_scenarios  # noqa: F401
 import recovery_scenarios  # noqa: F401
 import short_scenarios  # noqa: F401
+import stall_scenarios  # noqa: F401
 import upgrade_scenarios  # noqa: F401
 from checker import Checker, read_record
 from group import Group
