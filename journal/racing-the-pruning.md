@@ -43,7 +43,7 @@ A window anchors itself as the top of any gap does: by `f + 1` equal listings, o
 
 The model's seeds from 2,000,000 on give the archive 2.5 times the rate of the log for its gap. Its first version also limited the replay of the newest blocks, which then never reached the head.
 
-A member cannot pause its head, since it votes. With four members the newest blocks alone took 3.5 times the load of its downlink, so only the rest counts.
+A member [pauses its head only while it is behind anyway](bugs/archive-starves-its-gap.md), since it votes. With four members the newest blocks alone took 3.5 times the load of its downlink, so only the rest counts.
 The table has the lost messages on processes, with one figure per run on a busy host. Both downlinks have five times the load, which leaves the gap about 1.3 times the speed of the log.
 
 | Reconciler | 1 MB/s for 50 s | 0.6 MB/s for 60 s |

@@ -7,6 +7,7 @@ mod block_clock;
 mod catch_up;
 mod epochs;
 mod gap_pins;
+mod gap_priority;
 mod gap_wait;
 mod history;
 mod history_pin;

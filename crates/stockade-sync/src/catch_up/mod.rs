@@ -21,6 +21,7 @@ use crate::{
     HistoryFetcher, PeerInventory, ServiceOutput, SnapshotPolicy, SnapshotSource,
     epochs::EpochFetcher,
     gap_pins::{GapPinner, PinContext},
+    gap_priority::{GapPriority, GapSample},
     gap_wait::{GapProgress, GapWait},
     history::Reconciler,
     history_pin::HistoryPin,
@@ -64,6 +65,7 @@ pub struct CatchUp {
     downloader: Downloader,
     reconciler: Reconciler,
     gap_wait: GapWait,
+    gap_priority: GapPriority,
     history_pin: HistoryPin,
     gap_pinner: GapPinner,
     block_clock: BlockClock,
@@ -103,6 +105,7 @@ impl CatchUp {
             downloader: Downloader::default(),
             reconciler: Reconciler::default(),
             gap_wait: GapWait::NoGap,
+            gap_priority: GapPriority::default(),
             history_pin: HistoryPin::default(),
             gap_pinner: GapPinner::default(),
             block_clock: BlockClock::default(),
@@ -162,7 +165,7 @@ impl CatchUp {
     /// Returns whether the links are needed for newer blocks, so that the gaps wait. The mode alone does not tell that: a
     /// distant learner has no live data path, and stays a few blocks behind in a replay.
     fn is_backfill_paused(&self, context: &CatchUpContext) -> bool {
-        self.is_lagging(context) && !matches!(self.mode, Mode::Blocked(_))
+        self.is_lagging(context) && !matches!(self.mode, Mode::Blocked(_)) && !self.gap_priority.has_priority
     }
 
     /// Returns `false` while the replica lacks blocks that the group retains, as of the last tick. It may vote, but must
@@ -244,6 +247,7 @@ impl CatchUp {
         self.update_snapshots(context);
         self.update_plan(context);
         self.update_gap_wait(context);
+        self.update_gap_priority(context);
         self.history_pin.expire_statements(context.now);
         self.update_gap_pins(context);
         self.divergence.compare_samples(context.peers, context.position.epochs.get_newest().thresholds);
@@ -349,6 +353,17 @@ impl CatchUp {
         let height = self.reconciler.get_first_height().saturating_sub(1);
         let is_downloadable = self.schedule.policy == SnapshotPolicy::None && !self.downloader.has_failed;
         (height > 0 && is_downloadable && !self.certifier.has_snapshot_from(height)).then_some(height)
+    }
+
+    fn update_gap_priority(&mut self, context: &CatchUpContext) {
+        let missing = self.reconciler.get_missing_ranges();
+        let one_honest = context.position.epochs.get_newest().thresholds.one_honest;
+        let is_expiring = !self.driver.has_retention
+            && !missing.is_empty()
+            && self.find_expiring_height(one_honest).is_some();
+        let (missing_block_count, group_height) = (missing.count_heights(), self.get_group_height());
+        let sample = GapSample { taken_at: context.now, missing_block_count, group_height };
+        self.gap_priority.update_priority(is_expiring.then_some(sample));
     }
 
     fn update_gap_wait(&mut self, context: &CatchUpContext) {

@@ -47,6 +47,14 @@ impl CatchUp {
         service_height.into_iter().chain(pinned_height).fold(height, u64::min)
     }
 
+    /// Returns the lowest missing height that `min_count` pruning peers may supply.
+    pub(super) fn find_expiring_height(&self, min_count: usize) -> Option<u64> {
+        let holders = self.peers.select_peers(|inventory| inventory.has_retention);
+        let suppliers = holders.iter().filter(|&peer| !self.reconciler.has_exhausted(peer, &self.peers));
+        let claimed = self.peers.find_claimed_heights(suppliers.collect(), min_count);
+        self.reconciler.get_missing_ranges().compute_intersection(&claimed).get_first_height()
+    }
+
     /// Returns the lowest height that an archive lacks, of those whose blocks or results the pruning peers may supply.
     fn find_first_needed_height(&self) -> Option<u64> {
         let holders = self.peers.select_peers(|inventory| inventory.has_retention);
@@ -57,10 +65,7 @@ impl CatchUp {
         if self.promotion.awaits_results() {
             return Some(1);
         }
-        let suppliers = holders.iter().filter(|&peer| !self.reconciler.has_exhausted(peer, &self.peers));
-        let claimed = self.peers.find_claimed_heights(suppliers.collect(), 1);
-        let gap_height =
-            self.reconciler.get_missing_ranges().compute_intersection(&claimed).get_first_height();
+        let gap_height = self.find_expiring_height(1);
         let is_behind = stored.final_height + MAX_LIVE_LAG_BLOCKS < self.get_group_height();
         // Each change of the value sends the inventory again.
         let height = gap_height.or(is_behind.then_some(stored.final_height))?;

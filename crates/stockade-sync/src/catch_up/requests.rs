@@ -12,8 +12,12 @@ impl CatchUp {
     pub fn collect_needs(&mut self, context: &CatchUpContext) -> Vec<(CatchUpRequest, FetchSpec)> {
         self.update_plan(context);
         let (linked, is_live) = (self.peers.get_linked_peers(), !self.is_catching_up());
-        let excluded_peers =
-            self.mode.select_excluded_peers(context.position.height, &self.get_offers(context), linked);
+        let excluded_peers = match self.gap_priority.has_priority && self.is_lagging(context) {
+            true => linked,
+            false => {
+                self.mode.select_excluded_peers(context.position.height, &self.get_offers(context), linked)
+            }
+        };
         let mut history_needs = self.replay.collect_needs(context, &self.peers, is_live, excluded_peers);
         history_needs.extend(self.downloader.get_needs(&self.peers));
         let mut needs: Vec<_> =

@@ -327,6 +327,36 @@ fn archive_with_links_to_only_a_quorum_skips_no_block_while_its_replay_gains() {
     assert_eq!(Fixture::with_archives(&[0], &[1, 4_000]).find_download_second(0..60, 47, 40), None);
 }
 
+/// No request is answered. The group makes its last block in second 33.
+#[test]
+fn archive_pauses_its_replay_for_a_slow_gap_that_a_correct_peer_will_prune() {
+    for (archive_indexes, expected) in [(&[0][..], vec![10..20, 30..35]), (&[0, 2, 3], vec![]), (&[], vec![])]
+    {
+        let mut fixture = Fixture::with_archives(archive_indexes, &[1, 1, 1]);
+        fixture.height = 6_000;
+        fixture.send_input(StorageInput::History(StoredHistory {
+            first_height: 5_001,
+            held_ranges: [1..=5, 5_001..=6_000].into_iter().collect(),
+            final_height: 6_000,
+            stored_height: 6_000,
+            ..StoredHistory::default()
+        }));
+        let is_paused = |second: &u64| {
+            (1..4).for_each(|index| {
+                fixture.catch_up.record_claim(to_id(index), 7_000 + 25 * second.min(&33), 0)
+            });
+            fixture.run_steps(10);
+            fixture.replay_peers.is_empty()
+        };
+        let paused_seconds = Vec::from_iter((0..50).filter(is_paused));
+        assert_eq!(
+            paused_seconds,
+            Vec::from_iter(expected.iter().cloned().flatten()),
+            "archive_indexes={archive_indexes:?}"
+        );
+    }
+}
+
 #[test]
 fn replaces_a_download_only_once_it_stalls_or_at_most_f_peers_hold_its_snapshot() {
     let mut fixture = Fixture::new(5, &[90; 3], &[100]);
