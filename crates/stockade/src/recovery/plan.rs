@@ -141,12 +141,12 @@ fn list_omissions(
     Ok(omissions)
 }
 
-/// Returns one phrase for each part that damage has taken from the inputs, and that the recovery from `kept` lacks.
+/// Returns one phrase for each part that is damaged or uncertified in the inputs, and that `recovery` from `kept` lacks.
 /// `action` accepts the loss of blocks and snapshots.
 fn list_losses(
     backups: &[Backup],
     stateless_backups: &[StatelessBackup],
-    kept: &Backup,
+    (recovery, kept): (&Recovery, &Backup),
     action: Option<DamageAction>,
 ) -> Result<Vec<String>, RecoveryError> {
     let kept_report = kept.verify()?;
@@ -154,7 +154,7 @@ fn list_losses(
     let mut lost_results = kept_report.contents.lost_results.clone();
     for backup in backups.iter().chain([kept]) {
         let report = backup.verify()?;
-        heights.extend(report.damaged_heights);
+        heights.extend(report.list_unusable_heights().iter_ranges());
         lost_results.add_loss(&stockade_results::ResultLoss {
             root_files: BTreeSet::new(),
             ..report.contents.lost_results
@@ -162,6 +162,9 @@ fn list_losses(
     }
     stateless_backups.iter().for_each(|backup| heights.extend(backup.list_damaged_heights().iter_ranges()));
     lost_results.remove_held_results(&kept_report.contents.result_indexes);
+    let report = recovery.build_report();
+    heights
+        .remove_range(report.certified_height + 1..=report.kept_height + report.uncertain_block_count as u64);
     let blocks = describe_lost_blocks(&heights.compute_difference(&kept_report.verified_ranges));
     let unaccepted = blocks.into_iter().chain(list_damaged_state(&kept_report)).filter(|_| action.is_none());
     Ok(unaccepted.chain(describe_losses(&lost_results, &kept_report.contents.missing_files)).collect())
@@ -266,7 +269,12 @@ fn write_plan(
     let kept_height = recovery.build_report().kept_height;
     let omissions = list_omissions(options.member_backups, &stateless_backups, backup, kept_height)?;
     let description = describe_plan(&recovery, &epochs, backup, &omissions)?;
-    let losses = list_losses(options.member_backups, &stateless_backups, backup, arguments.damaged_blocks)?;
+    let losses = list_losses(
+        options.member_backups,
+        &stateless_backups,
+        (&recovery, backup),
+        arguments.damaged_blocks,
+    )?;
     recovery.get_plan().write_to(&arguments.plan)?;
     Ok((description, losses))
 }
@@ -281,7 +289,7 @@ pub fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     format.print_result(&result, text)?;
     ensure!(
         losses.is_empty(),
-        "the backups are damaged, and the recovery lacks {}. --plan {} is written and recovers the rest; sign it only if no \
+        "the backups are damaged or incomplete, and the recovery lacks {}. --plan {} is written and recovers the rest; sign it only if no \
          other copy or backup has what it lacks",
         losses.join(", "),
         path.display()

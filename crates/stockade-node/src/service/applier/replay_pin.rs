@@ -186,7 +186,11 @@ impl Applier {
     pub(super) fn needs_pinned_replay(&mut self) -> bool {
         self.update_replay_pin();
         let snapshot_height = self.replay_pin.get_snapshot_height();
-        self.replay_pin.record.is_some()
+        // Until the log has that block, a recovery may have abandoned the snapshot.
+        self.replay_pin
+            .record
+            .as_ref()
+            .is_some_and(|record| self.reader.read_block(record.first_block.0).is_ok())
             && !self.result_history.is_repairing
             && self.reader.get_first_height() <= snapshot_height + 1
             && self.find_last_unsupported_height().unwrap_or(0) <= snapshot_height
