@@ -7,6 +7,7 @@ use nix::sys::signal::Signal;
 use stockade_types::Digest;
 
 use crate::{
+    disaster::run_with_lost_blocks,
     harness::{Group, assert_command_fails, create_command, run_command, run_json_command, wait_until},
     recovery::{compile_library, damage_pattern, list_segments},
     retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_expiring_message, post_large_message},
@@ -172,7 +173,7 @@ fn damaged_only_archive_is_removed_only_beside_a_learner_and_a_backup_keeps_its_
     );
     assert!(group.stop_replica(3, Signal::SIGTERM));
     fs::remove_dir_all(path.join("replica-3/data")).unwrap();
-    run_command(&path, "backup restore --config replica-3/config.toml --backup copy");
+    run_with_lost_blocks(&group, "backup restore --config replica-3/config.toml --backup copy");
     group.start_replica(3);
     wait_until("the restored archive serves the first message", || {
         group.get(3, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"] == serde_json::json!(message_id)
@@ -332,7 +333,7 @@ fn initialize_learner_with_two_damaged_blocks(group: &Group) -> Group {
         "is usable except for damage",
     );
     fs::rename(group.get_path().join("copy"), learner.get_path().join("copy")).unwrap();
-    run_command(learner.get_path(), "backup restore --config replica-0/config.toml --backup copy");
+    run_with_lost_blocks(&learner, "backup restore --config replica-0/config.toml --backup copy");
     assert!(damage_pattern(&learner, 0, FIRST_PAYLOAD) > 0);
     learner
 }
