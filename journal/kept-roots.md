@@ -38,6 +38,6 @@ A signature now means that the signer once had these results, or that `f + 1` me
 
 ## What remains
 
-Both are known issues. All but `f` disks and keys can be lost together, and an operator must then vouch for a backup. A gap can outlast the roots, which costs the proofs of the two windows at its ends after a change of keys.
+All but `f` disks and keys could be lost together, which the [digests in the log](stated-digests.md) now cover. A gap could outlast the roots, which [pins](gap-pins.md) prevent for members.
 
 A new disk asks every peer for each page of 2,048 statements, one page per round trip: by calculation 2,400 pages of 90 kB after a year at 40 blocks/s. That was not timed.

@@ -68,6 +68,8 @@ pub struct Reporter {
     /// The least time between two records, and when it has next passed.
     spacing_ms: u64,
     next_record_at_ms: u64,
+    /// See [`Self::set_ignored_entry`].
+    ignored_entry: Option<Bytes>,
 }
 
 /// Returns whether the log keeps only one of the two records.
@@ -95,6 +97,11 @@ impl Reporter {
     /// Spreads a burst of records out, at one per `spacing_ms`.
     pub fn set_spacing(&mut self, spacing_ms: u64) {
         self.spacing_ms = spacing_ms;
+    }
+
+    /// Offers `entry`, which governance ignores, once and after the due records. It replaces an earlier one.
+    pub fn set_ignored_entry(&mut self, entry: Bytes) {
+        self.ignored_entry = Some(entry);
     }
 
     /// Notes an observation; a complaint follows unless the log already covers it.
@@ -156,18 +163,18 @@ impl Reporter {
         if governance.schedule.is_removal_delayed(membership, &governance.sanctions) {
             self.queue_record(replica, Record::RemovalRequest { epoch: governance.epoch });
         }
-        let record =
-            [self.is_complaint_turn, !self.is_complaint_turn].into_iter().find_map(|is_complaint| {
-                self.is_complaint_turn = !is_complaint;
-                if is_complaint {
-                    self.poll_complaint(now, governance, membership, replica, key)
-                } else {
-                    self.poll_queues(now, governance, epochs, replica)
-                }
-            })?;
+        let record = [self.is_complaint_turn, !self.is_complaint_turn].into_iter().find_map(|is_complaint| {
+            self.is_complaint_turn = !is_complaint;
+            if is_complaint {
+                self.poll_complaint(now, governance, membership, replica, key)
+            } else {
+                self.poll_queues(now, governance, epochs, replica)
+            }
+        });
+        let entry = record.map(|record| encode(&record).into()).or_else(|| self.ignored_entry.take())?;
         self.output_limit.consume_tokens(time_ms, 1);
         self.next_record_at_ms = time_ms.saturating_add(self.spacing_ms);
-        Some(encode(&record).into())
+        Some(entry)
     }
 
     fn poll_complaint(

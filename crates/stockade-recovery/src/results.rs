@@ -12,11 +12,13 @@ use std::{
 use parking_lot::Mutex;
 use serde::Serialize;
 use stockade_results::{
-    ResultCopyReport, ResultLog, ResultLoss, ResultOmissions, TargetLog, copy_proven_results,
-    copy_trusted_results, inspect_results,
+    OrderedEntry, ResultCopyReport, ResultLog, ResultLoss, ResultOmissions, TargetLog, adopt_stated_roots,
+    copy_proven_results, copy_trusted_results, inspect_results, is_digest_entry,
 };
 use stockade_storage::{ReadError, Reader, StorageConfig, open_copy};
-use stockade_types::{DeliverySummary, Digest, EpochProof, FinalBlock, HeightRanges};
+use stockade_types::{
+    Batch, BlockHeader, DeliverySummary, Digest, EpochProof, FinalBlock, HeightRanges, HistoryReader,
+};
 
 use crate::{Backup, RecoveryError, UnverifiedPolicy, error::IoContext};
 
@@ -86,6 +88,38 @@ pub(crate) struct ResultTarget<'a> {
     pub epoch_proofs: &'a [Arc<EpochProof>],
 }
 
+/// Yields the members' digests of their results, from the verified block at `last_height` down to the first missing summary.
+/// The summary does not cover a record's entries, so they count only beside their batches.
+fn iter_digest_entries(reader: &Reader, last_height: u64) -> impl Iterator<Item = OrderedEntry> {
+    let last_block = reader.read_block(last_height.min(reader.get_certified_height())).ok();
+    let read_parent = |child: &DeliverySummary| {
+        let parent =
+            (child.height > reader.get_first_height()).then(|| reader.read_parent_summary(child).ok())??;
+        (parent.compute_digest() == child.previous && parent.height + 1 == child.height).then_some(parent)
+    };
+    let read_entries = |summary: DeliverySummary| {
+        let block = reader.read_block(summary.height).ok()?;
+        let records = block.records.iter().filter(|(_, entry)| is_digest_entry(entry));
+        records.clone().next()?;
+        let (BlockHeader { group_id, epoch, height, .. }, batch_count) =
+            (block.header.clone(), block.batches.len());
+        let decode_batch = |encoding| Batch::decode(group_id, encoding).ok().map(Arc::new);
+        let batches = reader.read_batches(height, 0..batch_count)?.into_iter().map(decode_batch);
+        let is_verified = block.summary == summary
+            && block.verify_content(&batches.collect::<Option<Vec<_>>>()?, group_id).is_ok();
+        let create_entry = |(owner, entry): &(_, bytes::Bytes)| OrderedEntry {
+            epoch,
+            height,
+            owner: *owner,
+            content: entry.to_vec(),
+        };
+        is_verified.then(|| Vec::from_iter(records.map(create_entry)))
+    };
+    std::iter::successors(last_block.map(|block| block.summary), read_parent)
+        .filter_map(read_entries)
+        .flatten()
+}
+
 /// Adds the results of `backup` to `target`. Unless `policy` allows unverified data, those are only the proven ones.
 pub(crate) fn restore_results(
     backup: &Backup,
@@ -106,7 +140,11 @@ pub(crate) fn restore_results(
         epochs: &epochs,
     };
     let outcome = match policy {
-        UnverifiedPolicy::Refuse => copy_proven_results(source, data_directory, log),
+        UnverifiedPolicy::Refuse => {
+            let entries = iter_digest_entries(target.reader, backup.get_certified_height());
+            adopt_stated_roots(source, data_directory, log, entries)
+                .and_then(|()| copy_proven_results(source, data_directory, log))
+        }
         UnverifiedPolicy::Allow => copy_trusted_results(source, data_directory, log),
     };
     let ResultCopyReport { copied_block_count, mut loss, mut omissions } =

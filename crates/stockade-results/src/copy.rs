@@ -33,7 +33,7 @@ pub struct ResultOmissions {
     pub retired_key_indexes: HeightRanges,
     /// The target's log lacks their blocks, cannot read them, or has others at their heights.
     pub unheld_indexes: HeightRanges,
-    /// Heights, not indexes: the windows of pruned results whose kept statements no signature covers.
+    /// Heights, not indexes: the windows of pruned results whose kept statements neither a signature nor the log covers.
     pub root_heights: HeightRanges,
 }
 

@@ -29,6 +29,7 @@ mod roots;
 mod segment;
 mod serving;
 mod signatures;
+mod stated_digests;
 mod store;
 mod stored_roots;
 #[cfg(test)]
@@ -49,6 +50,7 @@ pub use reconciler::{Contradiction, FinalHead, ReconcilerContext, ResultClaims, 
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
 pub use serving::{FAILED_RESPONSE, MAX_RESPONSE_BYTES};
 pub use signatures::SignerGoal;
+pub use stated_digests::{OrderedEntry, adopt_stated_roots, is_digest_entry};
 pub use store::{ResultLookup, ResultStore};
 
 /// In the data directory, while the replica has found its service to be wrong. Its JSON field `contradiction` is a

@@ -1,6 +1,7 @@
 //! Copies results and their roots from a source that is not trusted.
 //!
-//! Invariant: the target gets only what `f + 1` current keys have signed for a block of its log.
+//! Invariant: the target gets only what `f + 1` current keys have signed for a block of its log, and results whose roots it
+//! already keeps, as after [`crate::adopt_stated_roots`].
 //! Memory: the entries and the certificates of one segment, and the ranges of the report.
 
 use std::{
@@ -27,7 +28,8 @@ use crate::{
 
 /// What the certificates of a source state about a block.
 enum ProofLookup {
-    Verified(Arc<CertifiedBlocks>),
+    /// It is `None` if no certificate has current keys, and the target keeps the block's root.
+    Verified(Option<Arc<CertifiedBlocks>>),
     RetiredKeys,
     Invalid,
     /// Also if the certificates are of epochs that are unknown or abandoned.
@@ -48,7 +50,7 @@ struct ProvenCopy<'a> {
 }
 
 /// Like [`crate::copy_results`], for a source that is not trusted: it adds only the results and the roots of blocks in `log` that a
-/// certificate with current keys proves. A proof that is lost without a trace counts as an omission; see
+/// certificate with current keys or a kept root proves. A proof that is lost without a trace counts as an omission; see
 /// [`crate::inspect_results`].
 pub fn copy_proven_results(
     source_data_directory: &Path,
@@ -126,7 +128,7 @@ impl ProvenCopy<'_> {
         };
         let entry = Entry::new(chain, 0, block, summary.message_count, stored.entry.content_bytes);
         let proof = self.find_proof(block)?;
-        if let ProofLookup::Verified(certified) = &proof
+        if let ProofLookup::Verified(Some(certified)) = &proof
             && self.stored_statements.insert(certified.certificate.statement)
         {
             self.target.add_certificates(std::slice::from_ref(certified))?;
@@ -160,7 +162,7 @@ impl ProvenCopy<'_> {
     fn has_quorum_proof(&mut self, stored: &StoredBlock) -> io::Result<bool> {
         let proof = self.find_proof(stored.entry.to_block_results())?;
         Ok(
-            matches!(proof, ProofLookup::Verified(certified) if certified.certificate.has_current_quorum(self.log.epochs)),
+            matches!(proof, ProofLookup::Verified(Some(certified)) if certified.certificate.has_current_quorum(self.log.epochs)),
         )
     }
 
@@ -178,12 +180,13 @@ impl ProvenCopy<'_> {
                 || (certified.is_well_formed() && certificate.verify(epochs).is_ok())
             {
                 self.verified_certificates.insert(certificate.statement, certified.clone());
-                return Ok(ProofLookup::Verified(certified));
+                return Ok(ProofLookup::Verified(Some(certified)));
             } else if matches!(lookup, ProofLookup::Absent) {
                 lookup = ProofLookup::Invalid;
             }
         }
-        Ok(lookup)
+        let kept = ValidRoots::new(&self.target, epochs).list_blocks(&(block.height..=block.height))?;
+        Ok(if kept == [block] { ProofLookup::Verified(None) } else { lookup })
     }
 
     fn add_root(&mut self, block: BlockResults) -> io::Result<()> {

@@ -8,7 +8,7 @@
 //! Memory: that of two [`RecordStore`]s, and the roots of one window per call.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -83,6 +83,8 @@ pub(crate) struct RootStore {
     pub pinned_heights: Mutex<HeightRanges>,
     /// The files of roots that the last pruning has left for pinned heights, and those heights.
     pub pinned_spans: Mutex<(Vec<RangeInclusive<u64>>, HeightRanges)>,
+    /// By first height: a digest of the inputs of [`crate::valid_roots::ValidRoots::compute_page_digest`], and its result.
+    pub page_digests: Mutex<BTreeMap<u64, (Digest, Digest)>>,
     compared_height_path: PathBuf,
 }
 
@@ -93,6 +95,7 @@ impl RootStore {
             statements: RecordStore::open(directory)?,
             pinned_heights: Mutex::default(),
             pinned_spans: Mutex::default(),
+            page_digests: Mutex::default(),
             compared_height_path: directory.join("compared.height"),
         })
     }

@@ -3,12 +3,14 @@
 use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 use parking_lot::Mutex;
-use stockade_types::{BlockResults, Digest, EpochChain, HeightRanges, ResultStatement, is_bug_planted};
+use stockade_types::{
+    BlockResults, Digest, EpochChain, HeightRanges, ResultStatement, get_window_start, is_bug_planted,
+};
 
 use crate::{
     ResultStore,
     certificates::{get_window, iter_windows},
-    roots::{KeptRoots, KeptStatement, RootStore, count_withdrawn_heights},
+    roots::{KeptRoots, KeptStatement, PAGE_BLOCKS, RootStore, count_withdrawn_heights},
 };
 
 /// The kept roots and statements that belong to the history of `signing_id`.
@@ -23,9 +25,17 @@ pub(crate) struct ValidRoots<'a> {
 
 impl<'a> ValidRoots<'a> {
     pub fn new(store: &'a ResultStore, epochs: &EpochChain) -> Self {
+        Self::from_parts(&store.roots, &store.insertion_lock, store.list_withdrawn_heights(), epochs)
+    }
+
+    pub fn from_parts(
+        store: &'a RootStore,
+        insertion_lock: &'a Mutex<()>,
+        withdrawn_heights: HeightRanges,
+        epochs: &EpochChain,
+    ) -> Self {
         let (signing_id, last_heights) = (epochs.get_newest().signing_id, epochs.list_last_kept_heights());
-        let (insertion_lock, withdrawn_heights) = (&store.insertion_lock, store.list_withdrawn_heights());
-        Self { store: &store.roots, insertion_lock, signing_id, last_heights, withdrawn_heights }
+        Self { store, insertion_lock, signing_id, last_heights, withdrawn_heights }
     }
 
     fn is_in_history(&self, signing_id: Digest, height: u64) -> bool {
@@ -62,6 +72,24 @@ impl<'a> ValidRoots<'a> {
         Ok(records.iter().map(|kept| (kept.first_height, kept.statement)).collect())
     }
 
+    /// Returns the digest of [`Self::list_statements`]. `heights` start a page.
+    pub fn compute_page_digest(&self, heights: &RangeInclusive<u64>) -> io::Result<Digest> {
+        let withdrawn_heights = self.withdrawn_heights.compute_intersection(&heights.clone().into());
+        let key = Digest::of_value(
+            "stockade/statement-page-key",
+            &(heights.end(), self.signing_id, withdrawn_heights),
+        );
+        let _insertion = self.insertion_lock.lock();
+        let mut digests = self.store.page_digests.lock();
+        if let Some(&(_, digest)) = digests.get(heights.start()).filter(|(cached_key, _)| *cached_key == key)
+        {
+            return Ok(digest);
+        }
+        let digest = Digest::of_value("stockade/statement-page", &self.list_statements(heights)?);
+        digests.insert(*heights.start(), (key, digest));
+        Ok(digest)
+    }
+
     /// Returns the statement of `heights` if they are a whole window, and it has one.
     pub fn find_statement(&self, heights: &RangeInclusive<u64>) -> io::Result<Option<ResultStatement>> {
         let is_window = *heights == get_window(*heights.start());
@@ -94,6 +122,9 @@ impl<'a> ValidRoots<'a> {
             Arc::new(KeptStatement { first_height, signing_id: self.signing_id, withdrawn_count, statement })
         });
         let _insertion = self.insertion_lock.lock();
+        if let Some(&(first_height, _)) = statements.first() {
+            self.store.page_digests.lock().remove(&get_window_start(PAGE_BLOCKS, first_height));
+        }
         self.store.statements.add_records(&Vec::from_iter(records))
     }
 

@@ -273,7 +273,7 @@ pub fn describe_omitted_results(report: &ResultReport) -> Vec<String> {
     let causes = causes.into_iter().filter(|(indexes, _)| !indexes.is_empty());
     let roots = (!omissions.root_heights.is_empty()).then(|| {
         format!(
-            "Omitted: the digests of the pruned results at heights {}, which no signature covers. Unless f + 1 members have \
+            "Omitted: the digests of the pruned results at heights {}, which neither a signature nor the log covers. Unless f + 1 members have \
              them, an archive's proofs of those results do not outlast a change of keys; add that archive's backup to the \
              plan, or run `backup restore --allow-unverified-state` on f + 1 members",
             omissions.root_heights

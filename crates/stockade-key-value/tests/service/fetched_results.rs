@@ -264,7 +264,11 @@ fn recover_after_unstored_proofs(mut counters: CounterGroup) -> bool {
     let path = counters.list_result_files(0, "certificates").remove(0);
     let certificates = fs::read(&path).unwrap();
     (0..4).for_each(|replica| counters.start_node(replica));
-    recover_after_deleted_proofs(counters, |_| fs::write(path, certificates).unwrap())
+    recover_after_deleted_proofs(counters, |counters| {
+        fs::write(path, certificates).unwrap();
+        // A root is stored only after its certificate.
+        counters.list_result_files(0, "roots").iter().for_each(|path| fs::remove_file(path).unwrap());
+    })
 }
 
 fn recover_after_deleted_proofs(
@@ -302,6 +306,33 @@ fn recover_after_deleted_proofs(
 #[test]
 fn recovery_recomputes_the_results_whose_proofs_the_survivor_has_not_stored() {
     assert!(recover_after_unstored_proofs(CounterGroup::start_with_old_result().0));
+}
+
+/// The deleted certificates stand for those whose keys are retired.
+#[test]
+fn recovery_keeps_the_results_whose_digests_the_members_have_ordered() {
+    let mut counters = CounterGroup::start(|_| {});
+    let index = counters.save_with_result(0..4);
+    let (key, _) = stockade_node::load_identity(&counters.group.configs[0]).unwrap();
+    let storage = counters.group.configs[0].to_storage_config(key.get_public_key());
+    wait_until("a backup has the digests of every member", || {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        stockade_recovery::create_backup(&storage, &path).unwrap();
+        let reader = stockade_storage::open_copy(&path, storage.group_id).unwrap().reader;
+        let blocks = (1..=reader.get_certified_height()).map(|height| reader.read_block(height).unwrap());
+        let records = blocks.flat_map(|block| block.records.clone());
+        let owners =
+            records.filter(|(_, entry)| stockade_results::is_digest_entry(entry)).map(|(owner, _)| owner);
+        owners.collect::<stockade_types::MemberSet>().len() == 4
+    });
+    counters.nodes = Default::default();
+    counters.list_result_files(0, "certificates").iter().for_each(|path| fs::remove_file(path).unwrap());
+    recover_group(&counters.group, 1, |_| {});
+    let inspection = stockade_results::inspect_results(&counters.group.configs[3].data_directory).unwrap();
+    assert_eq!(inspection.indexes.stored, (0..=0).into());
+    (0..4).for_each(|replica| counters.start_node(replica));
+    assert_eq!(counters.group.wait_for_result(3, &index), "1");
 }
 
 #[test]

@@ -323,6 +323,7 @@ impl ServiceHost {
     pub fn execute_output(&mut self, output: ServiceOutput, writer: &Writer) {
         match (output, &self.attachment) {
             (ServiceOutput::CreateSnapshot(checkpoint), Some(attachment)) => {
+                attachment.results.has_new_snapshot.store(true, std::sync::atomic::Ordering::Relaxed);
                 attachment.progress.add_checkpoint(checkpoint)
             }
             (ServiceOutput::CreateSnapshot(checkpoint), None) => {

@@ -16,6 +16,7 @@ mod comparison;
 mod completeness;
 mod context;
 mod contradictions;
+mod digest_entries;
 mod inquiry;
 mod job;
 mod root_round;
@@ -35,6 +36,7 @@ use self::{
     comparison::Comparison,
     completeness::Completeness,
     contradictions::ContradictionCheck,
+    digest_entries::DigestEntries,
     job::{Job, Priority},
     suspensions::SuspensionCheck,
     targets::Targets,
@@ -84,6 +86,7 @@ pub struct ResultReconciler {
     keys: Option<(Digest, Vec<PublicKey>)>,
     completeness: Completeness,
     comparison: Comparison,
+    digest_entries: DigestEntries,
     contradiction_check: ContradictionCheck,
     suspension_check: SuspensionCheck,
     contradicted_height: Option<u64>,
@@ -111,6 +114,7 @@ impl ResultReconciler {
     pub fn new(prover: Arc<ResultProver>) -> Self {
         Self {
             comparison: Comparison::new(&prover),
+            digest_entries: DigestEntries::default(),
             prover,
             jobs: Vec::new(),
             queued_height: 0,

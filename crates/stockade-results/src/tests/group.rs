@@ -4,6 +4,7 @@ mod contradictions;
 mod holdings;
 mod hostile_holders;
 mod roots;
+mod stated_digests;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -88,6 +89,8 @@ struct Group {
     pruning: MemberSet,
     /// The members that the learner replaces. It is the last element of `members`, if there is one.
     departing: MemberSet,
+    /// What the members have ordered in their lanes, oldest first. The log does not store those blocks.
+    digest_entries: Vec<OrderedEntry>,
     /// What each member pins from its next start on.
     pinned_heights: HeightRanges,
     /// How many runs of results a claim lists.
@@ -114,6 +117,7 @@ impl Group {
             unlinked: MemberSet::EMPTY,
             pruning: MemberSet::EMPTY,
             departing: MemberSet::EMPTY,
+            digest_entries: Vec::new(),
             pinned_heights: HeightRanges::default(),
             max_run_count: 100,
             delay_percents: [0; MEMBER_COUNT],
@@ -360,6 +364,14 @@ impl Group {
             }
         }
         let member = &mut self.members[index];
+        let (epoch, owner) = (self.keys.epochs.get_newest().epoch.number, ReplicaId::from_index(index));
+        let entry = member.reconciler.take_digest_entry(context).unwrap();
+        self.digest_entries.extend(entry.map(|content| OrderedEntry {
+            epoch,
+            height: BLOCK_COUNT + 1,
+            owner,
+            content,
+        }));
         member.awaited_heights =
             member.awaited_heights.compute_difference(&member.reconciler.take_settled_heights());
     }
@@ -715,23 +727,25 @@ fn forged_signature_reaches_only_callers_that_verify_and_only_until_it_is_found(
 }
 
 impl Group {
-    /// Leaves member 0 as the only holder, and runs the fetch.
-    fn replace_other_disks(&mut self) {
-        for index in 1..MEMBER_COUNT {
-            self.members[index] = self.create_member(index, |_| None);
-        }
-        self.restart_members();
-        self.run_for(30);
+    /// Gives member `index` a new disk with what a recovery takes from the backup of member 0.
+    fn recover_disk(&mut self, index: usize) -> ResultCopyReport {
+        self.members[index] = self.create_member(index, |_| None);
+        let [source, target] = [0, index].map(|index| self.members[index].replica.directory.path());
+        let log = self.get_target_log(&self.held_heights);
+        adopt_stated_roots(source, target, log, self.digest_entries.iter().rev().cloned()).unwrap();
+        copy_proven_results(source, target, log).unwrap()
     }
 }
 
 #[test]
-#[should_panic(expected = "the only holder has no proof with current keys")]
 fn result_is_proven_after_its_keys_are_retired_and_all_other_disks_are_lost_at_once() {
     let mut group = Group::new(|_, _| Some(0));
     group.run_for(5);
     assert_eq!(group.list_proven_heights(0), list_result_heights());
     group.start_epoch(&[1, 2, 3, 4, 5, 6], 0);
-    group.replace_other_disks();
-    assert!(group.list_proven_heights(0).contains(&39), "the only holder has no proof with current keys");
+    (1..MEMBER_COUNT)
+        .for_each(|index| assert_eq!(group.recover_disk(index).omissions, ResultOmissions::default()));
+    group.restart_members();
+    group.run_for(30);
+    (0..MEMBER_COUNT).for_each(|index| assert_eq!(group.list_quorum_heights(index), list_result_heights()));
 }

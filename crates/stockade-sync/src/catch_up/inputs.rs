@@ -183,6 +183,8 @@ impl CatchUp {
             ServiceInput::ResultSignature { height, signature } => {
                 self.results.queue_signature(context.now, height, signature)
             }
+            // The replica passes it to its own lane.
+            ServiceInput::ResultDigests(_) => {}
             ServiceInput::ResultNeeds(needs) => self.results.needs = needs,
             ServiceInput::RegisterKinds(kinds) => self.artifacts.register_kinds(kinds),
             ServiceInput::Publish { kind, slot, body } => self.artifacts.publish_artifact(kind, slot, body),

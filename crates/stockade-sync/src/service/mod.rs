@@ -95,6 +95,8 @@ pub enum ServiceInput {
     ResultIndexes(HeightRanges),
     /// The replica's signature of the results of the block at `height`, for every peer.
     ResultSignature { height: u64, signature: Signature },
+    /// The replica orders it once as a record of its own lane, in place of an earlier one that it has not sealed yet.
+    ResultDigests(Bytes),
     /// Replaces the requests that should be in flight, each with the peers that may answer it.
     ResultNeeds(Vec<(ResultRequest, MemberSet)>),
     /// Replaces the artifact kinds. If they differ, every artifact is dropped.

@@ -167,6 +167,19 @@ impl FetchThread {
         if !demands.is_empty() {
             results.arrivals.send_replace(());
         }
+        if results.has_new_snapshot.swap(false, Ordering::Relaxed) {
+            self.reconciler.repeat_digest_entry();
+        }
+        if !results.progress.is_disputed() {
+            let send_entry = |entry: Vec<u8>| {
+                results.notifier.send_service_input(ServiceInput::ResultDigests(entry.into()))
+            };
+            outcome = outcome.and(
+                self.reconciler
+                    .take_digest_entry(&context)
+                    .map(|entry| entry.into_iter().for_each(send_entry)),
+            );
+        }
         let needs = self.reconciler.list_needs(&self.group.claims);
         if needs != self.needs {
             self.needs.clone_from(&needs);

@@ -110,6 +110,8 @@ pub(super) struct Results {
     demanded_comparison: Mutex<Option<u64>>,
     /// At a follower: the newest epoch, and the start of the newest round in which a quorum has confirmed it.
     pub confirmed_epoch: Mutex<Option<(u64, Instant)>>,
+    /// See [`stockade_results::ResultReconciler::repeat_digest_entry`].
+    pub has_new_snapshot: AtomicBool,
     requests: mpsc::SyncSender<Request>,
     pub fetch_queue: FetchQueue,
 }

@@ -55,6 +55,7 @@ impl Results {
                 None => (1..=store.find_highest_height().unwrap_or(u64::MAX)).into(),
             }),
             confirmed_epoch: Mutex::default(),
+            has_new_snapshot: false.into(),
             demanded_comparison: Mutex::default(),
             skipped_height: store.get_last_height().into(),
             store,

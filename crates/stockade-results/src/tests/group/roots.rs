@@ -19,14 +19,14 @@ enum Remainder {
 
 impl Group {
     /// Every member has applied every block, and has stored its proof.
-    fn with_proven_results() -> Self {
+    pub(super) fn with_proven_results() -> Self {
         let mut group = Self::new(|_, _| Some(0));
         group.run_for(5);
         assert_eq!(group.list_proven_heights(0), list_result_heights());
         group
     }
 
-    fn delete_files(&self, index: usize, extensions: &[&str]) {
+    pub(super) fn delete_files(&self, index: usize, extensions: &[&str]) {
         let files = self.members[index].replica.directory.path().join(RESULT_DIRECTORY).read_dir().unwrap();
         let paths = files.map(|file| file.unwrap().path());
         let deleted =
@@ -75,7 +75,7 @@ impl Group {
     }
 
     /// Returns the heights whose results of `rule` the member signs, for a requester that has them or one that has none.
-    fn list_signed_heights(&self, index: usize, rule: u8) -> Vec<u64> {
+    pub(super) fn list_signed_heights(&self, index: usize, rule: u8) -> Vec<u64> {
         let source = self.create_member(0, |_| Some(rule));
         let (prover, membership) = (&self.members[index].prover, self.keys.epochs.get_newest());
         let mut heights = Vec::new();
@@ -491,26 +491,27 @@ fn proven_copy_keeps_the_roots_or_statements_of_the_results_that_it_omits() {
 }
 
 /// Returns the heights that a new disk signs after it got the backup of a member that has pruned all results.
-fn copy_pruned_member() -> (Vec<u64>, ResultCopyReport) {
+fn copy_pruned_member(has_digest_entries: bool) -> (Vec<u64>, ResultCopyReport) {
     let mut group = Group::with_proven_results();
     group.prune_members(0..1, Remainder::Statements);
-    group.members[1] = group.create_member(1, |_| None);
-    let [source, target] = [0, 1].map(|index| group.members[index].replica.directory.path());
-    let report =
-        copy_proven_results(source, target, group.get_target_log(&(1..=BLOCK_COUNT).into())).unwrap();
+    group.digest_entries.retain(|_| has_digest_entries);
+    let report = group.recover_disk(1);
     group.restart_members();
     (group.list_signed_heights(1, 0), report)
 }
 
 #[test]
 fn proven_copy_names_the_statements_that_nothing_proves() {
-    assert_eq!(copy_pruned_member().1.omissions.root_heights, (1..=BLOCK_COUNT).into());
+    assert_eq!(copy_pruned_member(false).1.omissions.root_heights, (1..=BLOCK_COUNT).into());
 }
 
 #[test]
-#[should_panic(expected = "the statements of pruned results are lost")]
 fn recovery_from_one_pruned_member_keeps_its_statements() {
-    assert_eq!(copy_pruned_member().0, list_result_heights(), "the statements of pruned results are lost");
+    assert_eq!(
+        copy_pruned_member(true).0,
+        list_result_heights(),
+        "the statements of pruned results are lost"
+    );
 }
 
 #[test]
