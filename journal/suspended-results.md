@@ -16,6 +16,6 @@ A suspended block counts as absent for the others, so the right side of a split 
 
 ## What remains
 
-- A block without a quorum's certificate stays suspended if the others have pruned its root. `--include-confirmed` or renaming its file to `.withdrawn` ends that.
+- A block without a quorum's certificate stays suspended if the others have pruned its root, and its window has a wrong result. `--include-confirmed` or renaming its file to `.withdrawn` ends that.
 - A withdrawn result is not replaced by the right one, so an only archive lacks that block's results once the others have pruned them.
 - A restore from an untrusted backup omits the suspended results that no quorum has signed, and reports them as unproven.

@@ -21,8 +21,12 @@ impl ResultProver {
     /// Keeps the roots of all stored results at `heights`, before the log prunes those blocks. Some can still lack a
     /// certificate, as after a recovery, and the member must remain able to sign them. The caller's service is not disputed.
     pub fn keep_pruned_roots(&self, heights: RangeInclusive<u64>) -> io::Result<()> {
-        let Some(valid) = self.get_valid_roots().filter(|_| !self.store.is_empty()) else { return Ok(()) };
-        for window in iter_windows(heights.clone()) {
+        let Some(valid) = self.get_valid_roots() else { return Ok(()) };
+        // A lost slot loses no result, so it must not stop the pruning.
+        if let Err(error) = self.keep_resultless_slots(heights.clone(), valid.signing_id) {
+            tracing::debug!(%error, "cannot keep the record of the pruned blocks without results");
+        }
+        for window in iter_windows(heights.clone()).filter(|_| !self.store.is_empty()) {
             let kept = valid.list_blocks(&window)?;
             let is_lacking = |height| {
                 heights.contains(&height) && kept.binary_search_by_key(&height, |block| block.height).is_err()

@@ -70,6 +70,8 @@ pub struct ResultStore {
     pub(crate) insertion_lock: Mutex<()>,
     /// Held while a slot of the resultless blocks is read or written.
     pub(crate) resultless_lock: Mutex<()>,
+    /// Held from the read of such a slot until its new content is written.
+    pub(crate) resultless_update_lock: Mutex<()>,
 }
 
 impl ResultStore {
@@ -89,6 +91,7 @@ impl ResultStore {
             entry_lock: Mutex::default(),
             insertion_lock: Mutex::default(),
             resultless_lock: Mutex::default(),
+            resultless_update_lock: Mutex::default(),
             data_directory: data_directory.to_owned(),
             directory,
         })

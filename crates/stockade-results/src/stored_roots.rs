@@ -12,7 +12,7 @@ use crate::ResultProver;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum StoredRoots {
-    /// The statement of the member's blocks has the requested root.
+    /// The statement of the member's blocks, or its kept one of a whole window, has the requested root.
     Equal,
     /// `blocks` are in ascending order of height. `withdrawn_heights` are the absent ones that are withdrawn or suspended.
     Different { blocks: Vec<BlockResults>, absent_heights: HeightRanges, withdrawn_heights: HeightRanges },
@@ -47,8 +47,14 @@ impl ResultProver {
     ) -> io::Result<StoredRoots> {
         // In this order, the list has every block up to `passed_height` that has results.
         let passed_height = self.store.get_durable_height();
-        let blocks = self.list_known_blocks(heights.clone(), self.get_valid_roots().as_ref())?;
-        if ResultStatement::from_blocks(&blocks).root == known_root {
+        let valid = self.get_valid_roots();
+        let blocks = self.list_known_blocks(heights.clone(), valid.as_ref())?;
+        let kept = valid.map(|valid| valid.find_statement(&heights)).transpose()?.flatten();
+        if kept
+            .into_iter()
+            .chain([ResultStatement::from_blocks(&blocks)])
+            .any(|statement| statement.root == known_root)
+        {
             return Ok(StoredRoots::Equal);
         }
         let passed_heights = self.store.get_pruned_height().max(1)..=passed_height;

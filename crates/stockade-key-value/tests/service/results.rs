@@ -503,11 +503,32 @@ fn service_without_results_stores_nothing_and_can_gain_them_one_member_at_a_time
     counters.services.iter().for_each(|service| service.lock_state().omits_results = true);
     for replica in 0..4 {
         let index = &counters.group.save_message(0, "add")["index"];
-        (replica..4).for_each(|other| assert_eq!(counters.read_error(other, index)["code"], "not_found"));
-        assert!(!counters.group.configs[replica].data_directory.join("results").exists());
+        for other in replica..4 {
+            // From then on, `f + 1` members prove the result.
+            if replica >= 2 {
+                counters.wait_for_held_result(other, index);
+                assert_eq!(counters.group.wait_for_result(other, index), (replica + 1).to_string());
+            } else {
+                assert_eq!(counters.read_error(other, index)["code"], "not_found");
+                assert!(!counters.group.configs[other].data_directory.join("results").exists());
+            }
+        }
         counters.services[replica].lock_state().omits_results = false;
     }
     counters.check_current_after_samples();
+}
+
+#[test]
+fn member_whose_service_omits_the_results_of_the_others_does_not_deny_them() {
+    let counters = CounterGroup::start(|_| {});
+    let first_index = counters.save_with_result(0..4);
+    counters.services[3].lock_state().omits_results = true;
+    // It has the claims of the others once it has fetched a result.
+    counters.wait_for_held_result(3, &counters.save_with_result(0..3));
+    for total in first_index.as_u64().unwrap() + 3..8 {
+        let index = counters.save_with_result(0..3);
+        assert_eq!(counters.group.wait_for_result(3, &index), total.to_string());
+    }
 }
 
 #[test]

@@ -487,6 +487,11 @@ impl ResultReconciler {
         let inquiry = job.get_inquiry();
         let resultless_heights =
             inquiry.map(|inquiry| inquiry.list_resultless_heights(targets)).unwrap_or_default();
+        // A learner outlasts the disks that have answered. A lost slot only makes it ask again.
+        let is_learner = !self.departing_members.is_empty();
+        for height in resultless_heights.iter_ranges().flatten().filter(|_| is_learner) {
+            self.prover.log.read_summary(height)?.map(|block| self.prover.record_resultless_block(&block));
+        }
         self.failed_heights
             .extend(get_span(&targets.list_incomplete_heights().compute_difference(&resultless_heights)));
         if job.priority == Priority::Demanded {

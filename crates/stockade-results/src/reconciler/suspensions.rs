@@ -150,7 +150,13 @@ impl SuspensionCheck {
             confirmed.extend(window_heights.compute_difference(&heights).iter_ranges());
             if !blocks.is_empty() {
                 let members = prover.get_epochs().get_newest().members;
-                let roots = RootRound::new(prover, (window, &blocks), &blocks, members, context.now);
+                // A member that has pruned the roots can only compare the statement of the whole window.
+                let window = get_window(first_height);
+                let mut known_blocks =
+                    prover.list_known_blocks(window.clone(), prover.get_valid_roots().as_ref())?;
+                known_blocks.extend(stored.iter().map(|block| block.entry.to_block_results()));
+                known_blocks.sort();
+                let roots = RootRound::new(prover, (window, &known_blocks), &blocks, members, context.now);
                 self.round = Some(Round { peer_count: roots.awaited.len(), roots, heights });
                 break;
             }

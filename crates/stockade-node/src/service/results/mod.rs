@@ -89,6 +89,8 @@ pub(super) struct Results {
     new_blocks: Mutex<VecDeque<(DeliverySummary, Instant)>>,
     /// The end index of the newest of those that has its signatures.
     signed_end_index: watch::Sender<u64>,
+    /// The indexes whose results `f + 1` linked members claim, so that a correct one may have them.
+    claimed_indexes: Mutex<HeightRanges>,
     /// Whether a quorum of linked members has results.
     is_quorum_expected: AtomicBool,
     /// See [`ResultGroup::has_quorum_claims`].
@@ -333,6 +335,9 @@ impl Results {
         let is_quorum_expected =
             claims.is_empty() || claims.len() + 1 >= known_epochs.get_newest().thresholds.quorum;
         self.is_quorum_expected.store(is_quorum_expected, Ordering::Relaxed);
+        let one_honest = known_epochs.get_newest().thresholds.one_honest;
+        *lock(&self.claimed_indexes) =
+            HeightRanges::from_overlaps(claims.values().flat_map(HeightRanges::iter_ranges), one_honest);
         self.fetch_queue.set_peers(PeerState { claims, peers, has_quorum_claims });
         self.has_quorum_claims.store(has_quorum_claims, Ordering::Relaxed);
     }

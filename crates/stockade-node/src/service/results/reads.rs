@@ -1,6 +1,7 @@
 //! Reads results with their proofs, and says what a client must wait for if they are lacking.
 //!
-//! Invariant: a result of a kept block is denied only if the member's own service gave none, or by a [`Denial`].
+//! Invariant: a result of a kept block is denied only by a [`Denial`], or if the member's own service gave none and at most
+//! `f` members claim it.
 
 use std::{
     ops::{Range, RangeInclusive},
@@ -197,7 +198,10 @@ impl Results {
             ResultLookup::Found(results) => results.into_iter().map(Bytes::from).collect(),
             ResultLookup::Unsynced => return Ok(ResultState::Unsynced(height)),
             ResultLookup::Missing if height > applied_height => return Ok(ResultState::Unapplied(height)),
-            ResultLookup::Missing if self.prover.list_resultless_heights(height)?.contains_height(height) => {
+            ResultLookup::Missing
+                if !lock(&self.claimed_indexes).contains_height(index)
+                    && self.prover.list_resultless_heights(height)?.contains_height(height) =>
+            {
                 return Ok(ResultState::Answered(Err(ServiceCallError::Unsupported("results"))));
             }
             ResultLookup::Missing => return Ok(ResultState::Lacking(height)),

@@ -56,6 +56,7 @@ impl Results {
             }),
             confirmed_epoch: Mutex::default(),
             has_new_snapshot: false.into(),
+            claimed_indexes: Mutex::default(),
             demanded_comparison: Mutex::default(),
             skipped_height: store.get_last_height().into(),
             store,

@@ -293,3 +293,40 @@ fn learner_takes_over_the_resultless_blocks_that_only_the_archive_remembers() {
     assert!(denial.is_some());
     assert_eq!(denial, Some(Denial::Resultless), "a block without results counts as lost");
 }
+
+#[test]
+fn learner_takes_over_the_resultless_blocks_that_the_members_have_pruned() {
+    let (mut group, height) = (Group::new(|_, _| None), list_result_heights()[0]);
+    for (index, member) in group.members.iter_mut().enumerate() {
+        member.prover.record_resultless_block(&member.replica.get_block(height)).unwrap();
+        if index != ARCHIVE {
+            member.prover.keep_pruned_roots(1..=BLOCK_COUNT).unwrap();
+            let (signer, epochs) =
+                ((ReplicaId::from_index(index), group.keys.keys[index].clone()), &group.keys.epochs);
+            let pruned_log = Arc::<SharedLog>::default();
+            member.prover =
+                ResultProver::new(member.replica.store.clone(), pruned_log, signer, epochs.clone()).into();
+            member.prover.set_epochs(epochs, epochs.get_newest().signing_id);
+            member.pruned_heights = (1..=BLOCK_COUNT).into();
+        }
+    }
+    group.members.push(group.create_member(LEARNER, |_| None));
+    group.departing = MemberSet::EMPTY.with(ReplicaId::from_index(ARCHIVE));
+    group.run_for(10);
+    assert_eq!(group.run_demand(LEARNER, height, Group::run_step), Some(Denial::Resultless));
+    assert!(group.members[LEARNER].prover.list_resultless_heights(height).unwrap().contains_height(height));
+}
+
+#[test]
+fn pruned_resultless_blocks_are_forgotten_where_a_recovery_may_have_replaced_them() {
+    let mut group = Group::new(|_, _| None);
+    let member = &group.members[0];
+    [11, 24]
+        .into_iter()
+        .for_each(|height| member.prover.record_resultless_block(&member.replica.get_block(height)).unwrap());
+    member.prover.keep_pruned_roots(1..=BLOCK_COUNT).unwrap();
+    group.start_epoch_at(23, &[], RECOVERY_VIEW);
+    let count_heights =
+        |height| group.members[0].prover.list_resultless_heights(height).unwrap().count_heights();
+    assert_eq!([11, 24].map(count_heights), [1, 0]);
+}

@@ -331,6 +331,18 @@ fn withdrawn_results_are_not_signed_from_roots_or_statements() {
 }
 
 #[test]
+fn suspended_results_are_confirmed_by_the_statements_of_members_that_have_pruned_their_roots() {
+    let mut group = Group::with_proven_results();
+    group.prune_members(1..MEMBER_COUNT, Remainder::Statements);
+    group.members[0] = group.create_member(0, |height| Some(u8::from(height == 34)));
+    group.members[0].prover.suspend_unconfirmed_results(12).unwrap();
+    group.run_for(60);
+    // Nothing shows which block of the last window is wrong.
+    assert_eq!(group.members[0].replica.store.list_suspended_heights(), (33..=39).into());
+    assert_eq!(group.list_quorum_heights(0), list_result_heights()[..26]);
+}
+
+#[test]
 fn roots_that_a_recovery_may_have_abandoned_are_not_signed_under_the_new_signing_id() {
     for (remainder, last_height) in [(Remainder::Roots, 21), (Remainder::Statements, *get_window(9).end())] {
         let mut group = Group::with_proven_results();
