@@ -3,7 +3,7 @@
 //! Invariant: a block has another copy only at a member that has answered, is not draining, states that the block is
 //! intact, and keeps it permanently if the replica does.
 //! If at most `f` members state a copy, each must supply those blocks, with their proofs; see [`CopyCheck`].
-//! A result needs `f + 1` such copies, which can sign it whatever becomes of its stored proofs.
+//! Without a read, a result needs `f + 1` such copies, which can sign it whatever becomes of its stored proofs.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, pin::pin, time::Duration};
 

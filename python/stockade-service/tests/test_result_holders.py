@@ -178,3 +178,25 @@ def test_result_that_only_one_member_can_sign_is_pruned_and_does_not_keep_its_di
         group.start_follower()
         assert [*group.read_results(0), group.read_result(FOLLOWER, 0)] == ["pruned"] * 5
         assert drain_disk(group, 0)["unprovable_results"] == [[0, 0]]
+
+
+def test_one_of_two_archives_is_discarded_only_while_the_other_supplies_its_results():
+    with create_pruning_group() as group:
+        for replica in (2, ARCHIVE):
+            remove_retention(group, replica)
+        group.start_members()
+        index = group.save_result()["index"]
+        assert group.read_results(index) == ["1"] * 4
+        group.write_until_pruned(range(2), index)
+        assert drain_disk(group, ARCHIVE)["needed_results"] == []
+        run_command("drain", "--undo", "--config", group.get_config_path(ARCHIVE))
+
+        # The other archive still lists the result. Its first body follows 8,192 slots of 512 bytes.
+        path = min(group.get_path(2, "data/results").glob("*.results"))
+        with path.open("r+b") as file:
+            file.seek(4 << 20)
+            file.write(b"7")
+        options = ["--config", group.get_config_path(ARCHIVE), "--timeout-s", "1", "--json"]
+        process = subprocess.run([BINARY, "drain", "--discard-disk", *options], capture_output=True, text=True)
+        is_repaired = any(path.parent.glob("*.inserted"))
+        assert is_repaired or json.loads(process.stdout)["needed_results"][0][0] == index, process.stderr

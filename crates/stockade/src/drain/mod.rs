@@ -55,7 +55,7 @@ pub struct DrainArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "undo")]
     min_spare_votes: u8,
     /// Also fail while the replica holds blocks of which no other member has an intact copy, or results that fewer than
-    /// f + 1 others have; for an archive, only other archives count
+    /// f + 1 others can sign; for an archive, only the copies of other archives count
     #[arg(long, conflicts_with = "undo")]
     discard_disk: bool,
     /// How long to wait. Reading a copy for --discard-disk can take longer, while its blocks keep arriving
@@ -133,8 +133,8 @@ impl DrainResult {
         }),
         self.needed_results.as_ref().filter(|indexes| !indexes.is_empty() && self.answer_count > 0).map(|indexes| {
             format!(
-                "--discard-disk would lose the results at the indexes {indexes}: fewer than f + 1 other ready members keep \
-                 them for as long. Wait until they have fetched them, or back up this replica and restore it on the new disk"
+                "--discard-disk would lose the results at the indexes {indexes}: no other ready member keeps them for \
+                 as long, or fewer than f + 1 can sign them. Wait until they have fetched them, or back up this replica and restore it on the new disk"
             )
         }),
     ];
@@ -251,7 +251,10 @@ impl DrainCommand {
                 dependent_archives: None,
             };
             if is_unlinked || discard_disk {
-                let (started_at, supplied_count) = (Instant::now(), checks.0.count_supplied_blocks());
+                let count_blocks = |(copy_check, result_check): &(CopyCheck, ResultCheck)| {
+                    copy_check.count_supplied_blocks() + result_check.dispensable_block_count
+                };
+                let (started_at, block_count) = (Instant::now(), count_blocks(&checks));
                 // Reading a copy takes as long as its size needs.
                 let wait_for_signal = async {
                     while !is_interrupted() {
@@ -266,7 +269,7 @@ impl DrainCommand {
                     }
                 })?;
                 // The observations from before a long read are outdated.
-                if checks.0.count_supplied_blocks() - supplied_count > LONG_READ_BLOCKS {
+                if count_blocks(&checks) - block_count > LONG_READ_BLOCKS {
                     deadline += started_at.elapsed();
                     continue;
                 }
