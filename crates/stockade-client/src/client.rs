@@ -131,6 +131,17 @@ impl Client {
         parse_document(replica, &self.group.call_replica(replica, call).await?.json)
     }
 
+    /// Like [`Self::get_evidence`], for a caller that counts the members' answers. Without TLS, it needs a signature.
+    pub async fn get_authenticated_evidence(
+        &self,
+        replica: ReplicaId,
+    ) -> Result<serde_json::Value, ClientError> {
+        let call = |mut stub: Stub| async move { stub.get_evidence(proto::EvidenceRequest {}).await };
+        let (response, signature) = self.group.call_for_claim(replica, call).await?;
+        signature.check_answer()?;
+        parse_document(replica, &response.json)
+    }
+
     /// Returns the document of `GET /v1/proposals`, which is the replica's own unverified claim.
     pub async fn get_proposals(&self, replica: ReplicaId) -> Result<serde_json::Value, ClientError> {
         let call = |mut stub: Stub| async move { stub.get_proposals(proto::ProposalsRequest {}).await };

@@ -30,7 +30,7 @@ pub struct ClientConfig {
     /// The `host:port` of up to 128 followers. Reads and subscriptions ask them first, and verify their answers like a
     /// member's. Only members establish an answer without a proof, but history is `pruned` only if every follower lacks it too.
     pub followers: Vec<String>,
-    /// `None` connects without TLS. Receipts and reads are verified either way.
+    /// `None` connects without TLS. Answers are verified either way; without TLS, members sign those that have no proof.
     pub tls: Option<ClientTlsConfig>,
 }
 

@@ -25,12 +25,13 @@ use crate::{
     channel::{MAX_HANDSHAKE_TIME, MemberChannel, create_channel},
     mutex::lock,
     proto::{self, replication_client::ReplicationClient, stockade_client::StockadeClient},
+    signed_answers::{RecordingChannel, SignatureRequest},
 };
 
 /// A call that is abandoned after this long without a byte on its connection shows that the connection is silent.
 const MIN_SILENCE: Duration = Duration::from_secs(2);
 
-pub(crate) type Stub = StockadeClient<InterceptedService<MemberChannel, GroupHeader>>;
+pub(crate) type Stub = StockadeClient<InterceptedService<RecordingChannel, GroupHeader>>;
 pub(crate) type ReplicationStub = ReplicationClient<InterceptedService<MemberChannel, GroupHeader>>;
 
 #[derive(Clone)]
@@ -46,12 +47,20 @@ impl Interceptor for GroupHeader {
 /// It connects on first use, and reconnects after a failure.
 pub(crate) struct Connection {
     address: String,
-    pub stub: Stub,
+    channel: MemberChannel,
+    header: GroupHeader,
     pub replication_stub: ReplicationStub,
     pub activity: Arc<ChannelActivity>,
 }
 
 impl Connection {
+    /// With `signature_request`, the stub serves one call.
+    pub fn create_stub(&self, signature_request: Option<SignatureRequest>) -> Stub {
+        let channel = RecordingChannel { channel: self.channel.clone(), signature_request };
+        StockadeClient::with_interceptor(channel, self.header.clone())
+            .max_decoding_message_size(proto::MAX_RESPONSE_BYTES)
+    }
+
     fn is_silent_since(&self, since: Instant) -> bool {
         match self.activity.get_arrivals().received_at {
             Some(received_at) => received_at <= since,
@@ -84,9 +93,8 @@ impl Connections {
         let header = GroupHeader(group_id.to_string().parse().expect("hex is a valid header value"));
         let channel = create_channel(address, tls, activity.clone())?;
         let replication_stub = ReplicationClient::with_interceptor(channel.clone(), header.clone());
-        let stub = StockadeClient::with_interceptor(channel, header)
-            .max_decoding_message_size(proto::MAX_RESPONSE_BYTES);
-        let connection = Arc::new(Connection { address: address.into(), stub, replication_stub, activity });
+        let connection =
+            Arc::new(Connection { address: address.into(), channel, header, replication_stub, activity });
         by_replica.insert(replica, connection.clone());
         Ok(connection)
     }

@@ -49,7 +49,7 @@ impl Group {
                 let from_epoch = self.get_epoch_number() + 1;
                 let request = proto::EpochsRequest { from_epoch, ..template };
                 let call = |mut stub: Stub| async move { stub.get_epochs(request).await };
-                let response = self.call_replica(replica, call).await?;
+                let (response, signature) = self.call_for_claim(replica, call).await?;
                 let result = append_proofs(replica, &response, |proof| self.append_epoch(proof));
                 if result.is_err() || !(from_epoch..response.newest_epoch).contains(&self.get_epoch_number())
                 {
@@ -57,6 +57,12 @@ impl Group {
                     let other_id = signing_id.filter(|&id| !has_signing_id(&self.get_epochs(), id));
                     return match other_id {
                         Some(id) => Ok(EpochAnswer::OtherHistory(id)),
+                        None if template.is_confirmation_required
+                            && result.is_ok()
+                            && let Err(failure) = signature.check_answer() =>
+                        {
+                            Err(failure)
+                        }
                         None => result.map(|()| EpochAnswer::Known { block_time_ms: response.block_time_ms }),
                     };
                 }

@@ -23,6 +23,7 @@ use crate::{
     connections::{CallMonitor, Connection, Connections, Stub},
     linger::compute_linger_time,
     mutex::lock,
+    signed_answers::{AnswerSignature, read_call_result},
 };
 
 /// The service queries that may ask for an exact height at a time.
@@ -196,13 +197,24 @@ impl Group {
         )
     }
 
-    /// Makes one call to `replica`, within `request_timeout`.
+    /// Makes one call to `replica`, within `request_timeout`. The answer must have a proof, or establish nothing.
     pub async fn call_replica<T, Call: Future<Output = Result<Response<T>, Status>>>(
         &self,
         replica: ReplicaId,
         start_call: impl FnOnce(Stub) -> Call,
     ) -> Result<T, ReplicaFailure> {
-        Ok(self.call_connection(replica, &self.get_connection(replica)?, start_call).await?.into_inner())
+        Ok(self.call_for_claim(replica, start_call).await?.0)
+    }
+
+    /// Like [`Self::call_replica`], for an answer that may have no proof.
+    pub async fn call_for_claim<T, Call: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        replica: ReplicaId,
+        start_call: impl FnOnce(Stub) -> Call,
+    ) -> Result<(T, AnswerSignature), ReplicaFailure> {
+        let (response, signature) =
+            self.call_connection(replica, &self.get_connection(replica)?, start_call).await?;
+        Ok((response.into_inner(), signature))
     }
 
     pub async fn call_connection<T, Call: Future<Output = Result<Response<T>, Status>>>(
@@ -210,14 +222,16 @@ impl Group {
         replica: ReplicaId,
         connection: &Arc<Connection>,
         start_call: impl FnOnce(Stub) -> Call,
-    ) -> Result<Response<T>, ReplicaFailure> {
+    ) -> Result<(Response<T>, AnswerSignature), ReplicaFailure> {
+        let request = self.create_signature_request(replica);
         let monitor = CallMonitor { connections: &self.connections, connection, started_at: Instant::now() };
         tokio::select! {
             biased;
-            result = start_call(connection.stub.clone()) => result.map_err(|status| {
-                let failure = ReplicaFailure::from_status(replica, &status);
-                if self.config.tls.is_none() { failure.add_plaintext_hint() } else { failure }
-            }),
+            result = start_call(connection.create_stub(request.clone())) => {
+                read_call_result(replica, request, result).map_err(|failure| {
+                    if self.config.tls.is_none() { failure.add_plaintext_hint() } else { failure }
+                })
+            }
             () = self.wait_for_timeout(connection, monitor.started_at) => {
                 Err(ReplicaFailure::from_timeout(replica, self.config.request_timeout))
             }

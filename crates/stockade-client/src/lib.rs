@@ -53,6 +53,7 @@ mod result_splits;
 mod results;
 mod retired_keys;
 mod service;
+mod signed_answers;
 mod status;
 mod submission;
 mod subscription;

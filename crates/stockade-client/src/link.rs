@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use stockade_types::{BlockProof, PartialTree, ReplicaId};
+use stockade_types::{BlockProof, Digest, PartialTree, ReplicaId};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, MissedTickBehavior, interval_at},
@@ -18,12 +18,13 @@ use tokio::{
 use tonic::{Request, Streaming, metadata::AsciiMetadataValue};
 
 use crate::{
-    FailureKind, ReplicaFailure, SavedMessage,
+    ErrorCode, FailureKind, ReplicaFailure, SavedMessage,
     connections::Connection,
     group::{Group, get_local_time},
     link_queue::{BatchStream, LinkQueue},
     mutex::lock,
     proto,
+    signed_answers::AnswerSignature,
     submission::ProvenLeaves,
 };
 
@@ -116,7 +117,7 @@ impl Link {
         let (replica, connection) = (self.replica, self.group.get_connection(self.replica)?);
         let mut request = Request::new(BatchStream(self.queue.clone()));
         request.metadata_mut().insert(proto::HEARTBEAT_HEADER, AsciiMetadataValue::from_static("1"));
-        let response = (self.group)
+        let (response, signature) = (self.group)
             .call_connection(
                 replica,
                 &connection,
@@ -127,12 +128,16 @@ impl Link {
         let has_heartbeats = response.metadata().contains_key(proto::HEARTBEAT_HEADER);
         tokio::select! {
             biased;
-            failure = self.receive_results(response.into_inner()) => Err(failure),
+            failure = self.receive_results(response.into_inner(), &signature) => Err(failure),
             result = self.wait_until_idle_or_silent(&connection, has_heartbeats) => result,
         }
     }
 
-    async fn receive_results(&self, mut results: Streaming<proto::ResultBatch>) -> ReplicaFailure {
+    async fn receive_results(
+        &self,
+        mut results: Streaming<proto::ResultBatch>,
+        signature: &AnswerSignature,
+    ) -> ReplicaFailure {
         let mut partial_bytes = 0;
         loop {
             let batch = match results.message().await {
@@ -151,7 +156,7 @@ impl Link {
             {
                 self.report_event(LinkEvent::UploadProgress(self.replica));
             }
-            if let Err(failure) = self.handle_results(batch).await {
+            if let Err(failure) = self.handle_results(batch, signature).await {
                 return failure;
             }
         }
@@ -212,7 +217,11 @@ impl Link {
         ReplicaFailure::from_timeout(self.replica, MAX_ATTEMPT_AGE)
     }
 
-    async fn handle_results(&self, batch: proto::ResultBatch) -> Result<(), ReplicaFailure> {
+    async fn handle_results(
+        &self,
+        batch: proto::ResultBatch,
+        signature: &AnswerSignature,
+    ) -> Result<(), ReplicaFailure> {
         if batch.is_late {
             self.report_event(LinkEvent::Late(self.replica));
         }
@@ -221,6 +230,12 @@ impl Link {
         }
         for mut refusal in batch.refusals {
             let mut queue = lock(&self.queue);
+            if refusal.code() == ErrorCode::Expired {
+                let get_id = |tag| queue.sent.get(tag).map_or(Digest::ZERO, |sent| sent.id);
+                let message_ids = Vec::from_iter(refusal.tags.iter().take(queue.sent.len()).map(get_id));
+                signature.check_expiry(&message_ids, &refusal.signature)?;
+                refusal.tags.truncate(message_ids.len());
+            }
             let has_small_message =
                 refusal.tags.iter().any(|tag| queue.sent.get(tag).is_some_and(|sent| sent.is_small));
             refusal.tags.retain(|tag| queue.sent.remove(tag).is_some());

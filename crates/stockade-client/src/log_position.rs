@@ -57,12 +57,13 @@ impl Query for SummaryQuery {
     ) -> Result<Answer<Option<bool>, Option<bool>>, ReplicaFailure> {
         let request = proto::BlockRequest { height: self.0.height, allow_stale: group.config.allow_stale };
         let call = |mut stub: Stub| async move { stub.get_block(request).await };
-        let response = match group.call_replica(replica, call).await {
+        let (response, signature) = match group.call_for_claim(replica, call).await {
             Err(failure) if matches!(failure.get_code(), ErrorCode::NotFound | ErrorCode::Pruned) => {
                 return Ok(Answer::Claimed((failure.get_code() == ErrorCode::NotFound).then_some(false)));
             }
             result => result?,
         };
+        signature.check_answer()?;
         let proof = borsh::from_slice::<BlockProof>(&response.block_proof).ok();
         (proof.and_then(|proof| {
             proof.summaries.first().map(|summary| Answer::Claimed(Some(*summary == self.0)))

@@ -143,13 +143,14 @@ impl Query for PageQuery {
         replica: ReplicaId,
     ) -> Result<Answer<Self::Output, ()>, ReplicaFailure> {
         let (request, proven) = (self.0, group.get_newest_summary());
-        let page =
-            group.call_replica(replica, |mut stub: Stub| async move { stub.read(request).await }).await?;
+        let (page, signature) =
+            group.call_for_claim(replica, |mut stub: Stub| async move { stub.read(request).await }).await?;
         let mut page = verify_page(group, replica, request, page).await?;
         if !page.messages.is_empty() {
             page.messages.truncate(if request.limit == 0 { usize::MAX } else { request.limit as usize });
             return Ok(Answer::Proven(page));
         }
+        signature.check_answer()?;
         if proven.is_some_and(|summary| request.from_index < summary.get_end_index()) {
             let detail = format!("the replica lacks the saved message at index {}", request.from_index);
             return Err(ReplicaFailure::new(replica, FailureKind::Behind, detail));
@@ -183,13 +184,13 @@ impl Query for LookupQuery {
             expires_at_ms,
             allow_stale: group.config.allow_stale,
         };
-        let response =
-            group.call_replica(replica, |mut stub: Stub| async move { stub.lookup(request).await }).await?;
+        let (response, signature) =
+            group.call_for_claim(replica, |mut stub: Stub| async move { stub.lookup(request).await }).await?;
         Ok(match response.state() {
             MessageState::Saved => Answer::Proven(Lookup::Saved(
                 verify_receipt(group, replica, message_id, &response.receipt).await?,
             )),
-            state => Answer::Claimed(state),
+            state => signature.check_answer().map(|()| Answer::Claimed(state))?,
         })
     }
 
@@ -257,8 +258,9 @@ impl Group {
         let start_fetch = |replica| {
             let (group, request) = (self.clone(), self.create_read_request(MAX_INDEX, 1));
             async move {
-                let page =
-                    group.call_replica(replica, async |mut stub: Stub| stub.read(request).await).await?;
+                let (page, signature) =
+                    group.call_for_claim(replica, async |mut stub: Stub| stub.read(request).await).await?;
+                signature.check_answer()?;
                 Ok(verify_page(&group, replica, request, page)
                     .await?
                     .position

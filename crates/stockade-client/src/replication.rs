@@ -59,7 +59,7 @@ impl Group {
     ) -> Result<T, ReplicaFailure> {
         let connection = self.get_connection(source)?;
         let start_call = |_| start_call(connection.replication_stub.clone());
-        Ok(self.call_connection(source, &connection, start_call).await?.into_inner())
+        Ok(self.call_connection(source, &connection, start_call).await?.0.into_inner())
     }
 }
 

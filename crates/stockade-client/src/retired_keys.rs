@@ -22,6 +22,7 @@ use crate::{
     group::Group,
     mutex::lock,
     proto::{self, ErrorCode, MAX_DESCENDANT_COUNT},
+    signed_answers::read_claim,
 };
 
 /// No release votes for a block that is this far above the final ones, so such a vote proves the finality of its ancestor.
@@ -232,11 +233,13 @@ impl Group {
     async fn fetch_pinned_digest(&self, heights: Range<u64>) -> Option<(u64, Digest)> {
         let (membership, mut calls) = (self.get_membership(), JoinSet::new());
         for member in membership.members.iter().filter(|_| !heights.is_empty()) {
-            let Ok(mut stub) = self.get_connection(member).map(|connection| connection.stub.clone()) else {
-                continue;
-            };
+            let Ok(connection) = self.get_connection(member) else { continue };
+            let signature_request = self.create_signature_request(member);
+            let mut stub = connection.create_stub(signature_request.clone());
             let request = proto::BlockRequest { height: heights.start, allow_stale: self.config.allow_stale };
-            calls.spawn(async move { stub.get_pinned_digests(request).await });
+            calls.spawn(async move {
+                read_claim(member, signature_request, stub.get_pinned_digests(request).await)
+            });
         }
         let mut tally = DigestTally { required: membership.thresholds.one_honest, counts: BTreeMap::new() };
         // The last `f` members may be silent.
@@ -300,15 +303,15 @@ impl Group {
         let (membership, timeout) = (self.get_membership(), self.config.request_timeout);
         let mut calls = JoinSet::new();
         for member in membership.members.iter() {
-            let Ok(mut stub) = self.get_connection(member).map(|connection| connection.stub.clone()) else {
-                continue;
-            };
+            let Ok(connection) = self.get_connection(member) else { continue };
+            let signature_request = self.create_signature_request(member);
+            let mut stub = connection.create_stub(signature_request.clone());
             let request =
                 proto::BlockRequest { height: summary.height, allow_stale: self.config.allow_stale };
             calls.spawn(async move {
                 let call = stub.get_block(request);
                 let result = tokio::time::timeout(timeout, call).await.ok()?;
-                Some(result.map_err(|status| ReplicaFailure::from_status(member, &status).kind))
+                Some(read_claim(member, signature_request, result).map_err(|failure| failure.kind))
             });
         }
         let (mut confirmation_count, mut pruned_count) = (0, 0);

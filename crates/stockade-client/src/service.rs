@@ -77,7 +77,9 @@ impl Query for StateQuery {
         let (query, min_height) = (self.query.clone(), self.requested_height);
         let request = proto::QueryRequest { query, min_height, allow_stale: group.config.allow_stale };
         let call = |mut stub: Stub| async move { stub.query(request).await };
-        let proto::QueryResponse { result, height } = group.call_replica(replica, call).await?;
+        let (proto::QueryResponse { result, height }, signature) =
+            group.call_for_claim(replica, call).await?;
+        signature.check_answer()?;
         if height < min_height {
             let detail = format!("the answer's height {height} is below min_height {min_height}");
             return Err(ReplicaFailure::new(replica, FailureKind::Behind, detail));

@@ -119,7 +119,7 @@ fn run_replica<P: Protocol>(
         HistoryServer::start(service.create_history_reader(), &limits, thresholds, notifier.clone())?;
     let inspector = crate::disk_inspector::DiskInspector::start(reader.clone(), notifier.clone())?;
     let _group_file_monitor = start_group_file_monitor(config.group_file.clone(), notifier.clone())?;
-    let transport = bind_transport(config, &key, limits)?;
+    let (transport, keys) = (bind_transport(config, &key, limits)?, vec![key.clone()]);
     let admin_socket = AdminSocket::bind(&config.admin_socket)
         .map_err(|cause| NodeError::AdminListen { path: config.admin_socket.clone(), cause })?;
     let waker = notifier.waker.get_or_init(|| transport.create_waker()).clone();
@@ -153,7 +153,7 @@ fn run_replica<P: Protocol>(
             retention_s: config.snapshots.retention_s,
         },
     )?;
-    let resources = ApiResources { listener, tls, node, events, reader, latencies: latencies.clone() };
+    let resources = ApiResources { listener, tls, node, events, reader, latencies: latencies.clone(), keys };
     spawn_api_server(&runtime, api_config, resources, notifier);
     log_start(config, height);
     let state = DriverState::default();

@@ -1,11 +1,15 @@
 //! The code generated from `stockade.proto` and `replication.proto`, and the limits that both ends share.
 
 mod block_item;
+mod transcript;
 
 pub use block_item::{BlockItem, MAX_STREAMED_PROOF_SUMMARIES};
 use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{self, DecodeContext, WireType};
 use stockade_types::{Digest, MAX_PAYLOAD_BYTES};
+pub use transcript::{
+    AnswerSigner, AnswerStatement, NONCE_HEADER, SIGNATURE_HEADER, SIGNER_HEADER, Transcript,
+};
 
 tonic::include_proto!("stockade.v1");
 

@@ -8,10 +8,12 @@ from contextlib import ExitStack
 
 import grpc
 import pytest
+from nacl.signing import SigningKey
 from stockade_test_support import BINARY, REPOSITORY, Launcher, run_command, wait_until
 
-from stockade_client import Client, ClientOptions
+from stockade_client import Client, ClientOptions, Group, Message
 from stockade_client import stockade_pb2 as pb
+from stockade_client.signed_answers import SIGNED_METHODS, encode_statement, hash_body, hash_expired_ids
 
 READY_TIMEOUT_S = 60
 # The client waits for the member that it asks first, also on a loaded machine.
@@ -104,15 +106,55 @@ def client(shared_group):
         yield client
 
 
+def add_signatures(handle_request, name, group, replica):
+    """Return a handler that signs like the member. A unary one gets the request's bytes."""
+    group_id = Group.read_file(group.group_file).group_id
+
+    def sign_statement(context, digests, error_code):
+        text = (group.directory / f"replica-{replica}/replica.key").read_text()
+        nonce = bytes.fromhex(dict(context.invocation_metadata()).get("stockade-nonce", ""))
+        statement = encode_statement(group_id, nonce, name, digests, error_code)
+        return SigningKey(bytes.fromhex(text.strip()[-64:])).sign(statement).signature
+
+    def handle_unary_call(encoding, context):
+        try:
+            response = handle_request(METHODS[name][1].FromString(encoding), context)
+        except Exception:
+            trailers = dict(context.trailing_metadata() or ())
+            if code := trailers.get("stockade-error-code"):
+                signature = sign_statement(context, hash_body(encoding) + hash_body(None), code)
+                context.set_trailing_metadata([*trailers.items(), ("stockade-signature", signature.hex())])
+            raise
+        if isinstance(response, METHODS[name][2]):
+            signature = sign_statement(context, hash_body(encoding) + hash_body(response.SerializeToString()), "")
+            context.send_initial_metadata([("stockade-signature", signature.hex())])
+        return response
+
+    def handle_stream(requests, context):
+        def record_batch(batch):
+            submissions.update((item.tag, item) for item in batch.submissions)
+            return batch
+
+        submissions = {}
+        for batch in handle_request(map(record_batch, requests), context):
+            for refusal in (item for item in batch.refusals if item.code == pb.ERROR_CODE_EXPIRED):
+                expired = [submissions[tag] for tag in refusal.tags]
+                ids = [Message(item.payload, item.nonce, item.expires_at_ms).compute_id(group_id) for item in expired]
+                refusal.signature = sign_statement(context, hash_expired_ids(ids), "expired")
+            yield batch
+
+    return handle_stream if name == "SubmitStream" else handle_unary_call
+
+
 @pytest.fixture
 def create_mocked_client(shared_group):
     """Return a client whose `replicas` are mocks. `handlers` is by method, or by replica and then by method.
 
-    Each handler gets (forward, request, context).
+    Each handler gets (forward, request, context). Without `has_keys`, the mocks are the network, and sign nothing.
     """
     calls = []
 
-    def create_handler(channel, name, handle_call, is_streamed):
+    def create_handler(channel, name, handle_call, is_streamed, signer):
         call_type, request_type, response_type = METHODS[name]
         forward = getattr(channel, call_type)(
             f"/{SERVICE}/{name}", request_type.SerializeToString, response_type.FromString
@@ -125,17 +167,29 @@ def create_mocked_client(shared_group):
             return handle_call(forward, request, context)
 
         create_method_handler = getattr(grpc, f"{'unary_stream' if is_streamed else call_type}_rpc_method_handler")
-        return create_method_handler(handle_request, request_type.FromString, response_type.SerializeToString)
+        decode_request = request_type.FromString
+        if signer and (name in SIGNED_METHODS or name == "SubmitStream"):
+            handle_request = add_signatures(handle_request, name, *signer)
+            decode_request = decode_request if name == "SubmitStream" else None
+        return create_method_handler(handle_request, decode_request, response_type.SerializeToString)
 
     with ExitStack() as stack:
 
-        def create_mocked_client(handlers, replicas=(0,), group=shared_group, streamed_methods=(), **options):
+        def create_mocked_client(
+            handlers, replicas=(0,), group=shared_group, streamed_methods=(), has_keys=True, **options
+        ):
             addresses = {}
             for replica in replicas:
                 channel = stack.enter_context(grpc.insecure_channel(f"127.0.0.1:{group.base_port + replica}"))
                 replica_handlers = handlers.get(replica, handlers)
                 methods = {
-                    name: create_handler(channel, name, replica_handlers.get(name), name in streamed_methods)
+                    name: create_handler(
+                        channel,
+                        name,
+                        replica_handlers.get(name),
+                        name in streamed_methods,
+                        has_keys and (group, replica),
+                    )
                     for name in METHODS
                 }
                 server = grpc.server(ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler(SERVICE, methods)])

@@ -33,7 +33,9 @@ def recovery(tmp_path_factory):
             receipt = client._connections.call_method(0, "Lookup", request, pb.LookupResponse, 60).receipt
             page = client._connections.call_method(0, "Read", pb.ReadRequest(from_index=1), pb.Page, 60)
             timestamp_ms = client.read_messages(1, 1)[0].timestamp_ms
-        old_group = SimpleNamespace(base_port=group.base_port, group_file=shutil.copy(group.group_file, directory))
+        old_group = SimpleNamespace(
+            base_port=group.base_port, directory=group.directory, group_file=shutil.copy(group.group_file, directory)
+        )
         recover_group(group, directory / "backup")
         with Client(group.group_file) as client:
             assert [client.submit_message(payload).index for payload in (b"new", b"newest")] == [1, 2]

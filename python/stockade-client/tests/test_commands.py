@@ -12,12 +12,19 @@ class StaleProposalsProxy(grpc.GenericRpcHandler):
     """Forwards unary calls to a replica, but repeats its first list of proposals."""
 
     def __init__(self, channel):
-        self.call_method = lambda method, request: channel.unary_unary(method)(request)
-        self.call_once = functools.cache(self.call_method)
+        self.channel = channel
+        self.call_once = functools.cache(lambda method, request: channel.unary_unary(method)(request))
 
     def service(self, details):
-        call = self.call_once if details.method.endswith("/GetProposals") else self.call_method
-        return grpc.unary_unary_rpc_method_handler(lambda request, _: call(details.method, request))
+        def handle_call(request, context):
+            if details.method.endswith("/GetProposals"):
+                return self.call_once(details.method, request)
+            headers = [item for item in details.invocation_metadata if item[0].startswith("stockade-")]
+            response, call = self.channel.unary_unary(details.method).with_call(request, metadata=headers)
+            context.send_initial_metadata([item for item in call.initial_metadata() if item[0].startswith("stockade-")])
+            return response
+
+        return grpc.unary_unary_rpc_method_handler(handle_call)
 
 
 def test_approval_succeeds_if_removed_signer_never_sees_adoption(create_group):

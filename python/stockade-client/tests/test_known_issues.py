@@ -7,10 +7,8 @@ from conftest import LONG_TIMEOUTS
 from test_results import create_result_handler, read_keys
 
 from stockade_client import (
-    StockadeError,
     UnavailableError,
 )
-from stockade_client import stockade_pb2 as pb
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -23,10 +21,3 @@ def test_clients_do_not_accept_the_results_of_both_sides_of_a_split(shared_group
             results.add(create_mocked_client({"GetResults": handler}, signers, **LONG_TIMEOUTS).wait_for_result(0))
     if len(results) > 1:
         pytest.fail(f"index 0 has the results {results}")
-
-
-def test_network_cannot_forge_the_answer_of_a_query_without_tls(create_mocked_client):
-    """The mocks have no member's key, and the group has no service."""
-    handlers = {"Query": lambda _, request, __: pb.QueryResponse(height=request.min_height, result=b"forged")}
-    with pytest.raises(StockadeError):
-        create_mocked_client(handlers, range(4), **LONG_TIMEOUTS).query_service(b"key")

@@ -270,7 +270,9 @@ def test_member_with_the_abandoned_history_cannot_serve_it_to_a_new_client(
             for index in (1, MAX_INDEX)
         }
     old_group = SimpleNamespace(
-        base_port=group.base_port, group_file=shutil.copy(group.group_file, tmp_path / "old.toml")
+        base_port=group.base_port,
+        directory=group.directory,
+        group_file=shutil.copy(group.group_file, tmp_path / "old.toml"),
     )
     recover_group(group, backup)
     with Client(group.group_file) as client:

@@ -339,3 +339,26 @@ async fn message_whose_receipt_was_lost_is_never_called_forbidden() {
     let result = submit_to_first_replica(&group.create_client(config)).await.result;
     assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn network_without_the_members_keys_establishes_no_answer() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().is_impersonated = true;
+    let client = group.create_client(ClientConfig::default());
+    let message = client.create_message(b"payload").unwrap();
+    let mut errors = vec![
+        client.query_service("key", None).await.unwrap_err(),
+        client.lookup_message(message.get_id(), None).await.unwrap_err(),
+        client.read_messages(0, 1).await.unwrap_err(),
+        client.get_block(1).await.unwrap_err(),
+        client.confirm_epochs().await.unwrap_err(),
+    ];
+    group.lock_log().behaviors.fill(Behavior::Refuse(ErrorCode::Pruned));
+    errors.push(client.wait_for_result(0).await.unwrap_err());
+    group.lock_log().behaviors.fill(Behavior::Refuse(ErrorCode::Expired));
+    errors.push(client.submit_message(message, Default::default()).await.unwrap_err());
+    for error in errors {
+        let is_undecided = matches!(error, ClientError::Unavailable(_) | ClientError::OutcomeUnknown { .. });
+        assert!(is_undecided && error.to_string().contains("needs a signature"), "{error}");
+    }
+}

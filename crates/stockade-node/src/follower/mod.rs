@@ -126,6 +126,7 @@ fn start_and_follow(
         events,
         reader: reader.clone(),
         latencies: notifier.latencies.clone(),
+        keys: Vec::new(),
     };
     let _group_file_monitor = start_group_file_monitor(follower_config.group_file.clone(), notifier.clone())?;
     spawn_api_server(&api_runtime, config, resources, notifier);

@@ -43,7 +43,10 @@ async fn confirm_sanction(client: &Client, verdict: &Verdict) -> anyhow::Result<
     let membership = epochs.get_newest();
     let start_call = |replica| {
         let client = client.clone();
-        async move { serde_json::from_value::<EvidenceReport>(client.get_evidence(replica).await.ok()?).ok() }
+        async move {
+            serde_json::from_value::<EvidenceReport>(client.get_authenticated_evidence(replica).await.ok()?)
+                .ok()
+        }
     };
     let mut calls: JoinSet<_> = membership.members.iter().map(start_call).collect();
     let (mut confirmation_count, required_count) = (0, membership.thresholds.one_honest);

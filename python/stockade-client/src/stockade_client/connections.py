@@ -9,12 +9,14 @@ import random
 import threading
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
 import grpc
 from google.protobuf.json_format import ParseDict
+from google.protobuf.message import DecodeError
 from google.protobuf.message import Message as ProtobufMessage
 
 from . import stockade_pb2 as pb
@@ -37,6 +39,7 @@ from .lateness import LateMembers
 from .messages import Message
 from .options import ClientOptions
 from .receipts import Receipt, decode_receipt
+from .signed_answers import SIGNED_CODES, SIGNED_METHODS, SignatureRequest, is_claim
 from .streams import HEARTBEAT_HEADER, Events, Stream
 
 Response = TypeVar("Response", bound=ProtobufMessage)
@@ -220,33 +223,63 @@ class Connections:
             return request.SerializeToString() + option.SerializeToString()
         return request.SerializeToString()
 
+    def _create_signature_request(self, replica: int, method: str) -> SignatureRequest | None:
+        """Return None with TLS, and for a follower."""
+        members = () if self.options.tls else self.group.get_newest_epoch().members
+        public_key = next((member.public_key for member in members if member.replica == replica), None)
+        return SignatureRequest(self.group.group_id, public_key, method) if public_key else None
+
     def call_method(
         self, replica: int, method: str, request: ProtobufMessage, response_type: type[Response], timeout_s: float
     ) -> Response:
+        response, check_signature = self._call_for_claim(replica, method, request, response_type, timeout_s)
+        if method != "GetBlockRange" and is_claim(response):
+            check_signature()
+        return response
+
+    def _call_for_claim(
+        self, replica: int, method: str, request: ProtobufMessage, response_type: type[Response], timeout_s: float
+    ) -> tuple[Response, Callable[[], None]]:
+        """Return the response, and a function that fails if it needs a signature and has none."""
+        signer = self._create_signature_request(replica, method) if method in SIGNED_METHODS else None
+        encoding, metadata = self._encode_request(request), (*self._metadata, *(signer.headers if signer else ()))
         with self._start_call(replica) as channel:
-            stub: grpc.UnaryUnaryMultiCallable[bytes, Response | None] = channel.grpc_channel.unary_unary(
-                SERVICE_PATH + method, None, response_type.FromString
+            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes | None] = channel.grpc_channel.unary_unary(
+                SERVICE_PATH + method
             )
         try:
-            response = stub(self._encode_request(request), timeout_s, self._metadata)
+            body, call = stub.with_call(encoding, timeout_s, metadata)
         except ValueError as error:
             raise ReplicaError("connection_lost", "the channel was closed") from error
         except grpc.RpcError as error:
             channel.record_error(error)
+            if signer and (code := convert_error(error).code) in SIGNED_CODES:
+                signer.check_answer(encoding, None, code, error.trailing_metadata() or ())
             raise
         channel.record_arrival()
-        if response is None:
+        if body is None:
             raise ReplicaError("invalid_answer", f"{method} ended without a response")
+        try:
+            response = response_type.FromString(body)
+        except DecodeError as error:
+            raise ReplicaError("invalid_answer", f"the response of {method} is malformed") from error
         self.has_connected = True
-        return response
+
+        def check_signature() -> None:
+            if signer:
+                signer.check_answer(encoding, body, "", call.initial_metadata() or ())
+
+        return response, check_signature
 
     def start_submission(self, replica: int, batches: list[bytes], timeout_s: float, events: Events) -> Stream:
+        signer = self._create_signature_request(replica, "SubmitStream")
         with self._start_call(replica) as channel:
             stub: grpc.StreamStreamMultiCallable[bytes, pb.ResultBatch] = channel.grpc_channel.stream_stream(
                 SERVICE_PATH + "SubmitStream", None, pb.ResultBatch.FromString
             )
-            call = stub(iter(batches), timeout_s, (*self._metadata, HEARTBEAT_HEADER))
-        return Stream(replica, channel, call, events)
+            metadata = (*self._metadata, HEARTBEAT_HEADER, *(signer.headers if signer else ()))
+            call = stub(iter(batches), timeout_s, metadata)
+        return Stream(replica, channel, call, events, signer)
 
     def start_subscription(self, replica: int, request: pb.ReadRequest, events: Events) -> Stream:
         with self._start_call(replica) as channel:
@@ -262,7 +295,9 @@ class Connections:
         while True:
             known_number = self.group.get_newest_epoch().number
             request = pb.EpochsRequest(from_epoch=known_number + 1, is_confirmation_required=is_confirmation_required)
-            response = self.call_method(replica, "GetEpochs", request, pb.EpochsResponse, deadline - time.monotonic())
+            response, check_signature = self._call_for_claim(
+                replica, "GetEpochs", request, pb.EpochsResponse, deadline - time.monotonic()
+            )
             try:
                 for proof in response.proofs:
                     self.group.append_epoch(proof)
@@ -271,6 +306,8 @@ class Connections:
                 raise
             if not known_number < self.group.get_newest_epoch().number < response.newest_epoch:
                 self._check_signing_id(response.signing_id)
+                if is_confirmation_required:
+                    check_signature()
                 return response.block_time_ms
 
     def _check_signing_id(self, signing_id: bytes) -> None:

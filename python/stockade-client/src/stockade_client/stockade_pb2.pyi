@@ -116,18 +116,20 @@ class SavedGroup(_message.Message):
     def __init__(self, height: _Optional[int] = ..., block_proof: _Optional[bytes] = ..., tags: _Optional[_Iterable[int]] = ..., leaf_indexes: _Optional[_Iterable[int]] = ..., siblings: _Optional[bytes] = ...) -> None: ...
 
 class Refusal(_message.Message):
-    __slots__ = ("tags", "code", "message", "retry_after_ms", "cause")
+    __slots__ = ("tags", "code", "message", "retry_after_ms", "cause", "signature")
     TAGS_FIELD_NUMBER: _ClassVar[int]
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     CAUSE_FIELD_NUMBER: _ClassVar[int]
+    SIGNATURE_FIELD_NUMBER: _ClassVar[int]
     tags: _containers.RepeatedScalarFieldContainer[int]
     code: ErrorCode
     message: str
     retry_after_ms: int
     cause: str
-    def __init__(self, tags: _Optional[_Iterable[int]] = ..., code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., cause: _Optional[str] = ...) -> None: ...
+    signature: bytes
+    def __init__(self, tags: _Optional[_Iterable[int]] = ..., code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., cause: _Optional[str] = ..., signature: _Optional[bytes] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("from_index", "limit", "allow_stale", "results", "proofs")

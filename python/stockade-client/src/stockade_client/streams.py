@@ -13,6 +13,7 @@ import grpc
 
 from .channels import Channel
 from .failures import ReplicaError, convert_error
+from .signed_answers import SignatureRequest
 
 HEARTBEAT_HEADER = ("stockade-heartbeat", "1")
 Events = Queue[tuple["Stream", Any]]
@@ -27,8 +28,10 @@ class StreamCall(Protocol):
 class Stream:
     """Puts a call's responses, and finally a `ReplicaError`, on `events`, so that a thread can wait with a timeout."""
 
-    def __init__(self, replica: int, channel: Channel, call: StreamCall, events: Events) -> None:
-        self.replica = replica
+    def __init__(
+        self, replica: int, channel: Channel, call: StreamCall, events: Events, signer: SignatureRequest | None = None
+    ) -> None:
+        self.replica, self.signer = replica, signer
         # When the newest response arrived. The next one replaces it only after `acknowledge_response`.
         self.received_at = 0.0
         # Whether the response headers have arrived, or the call has ended.

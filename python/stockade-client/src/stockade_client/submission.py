@@ -38,7 +38,7 @@ from .failures import (
     describe_failures,
     list_claimants,
 )
-from .hashing import verify_multiproof
+from .hashing import DIGEST_BYTES, verify_multiproof
 from .messages import Message
 from .queries import QueryRun
 from .reads import LogEndQuery
@@ -220,7 +220,9 @@ class ChunkSubmission:
         self._unary_call, (replica, result) = None, received
         if isinstance(result, ReplicaError):
             self._record_failure(replica, result)
-            self._record_claims(replica, {0}, result.code, self._unary_epoch)
+            # Without TLS, only a stream has a signed `expired`.
+            is_unsigned = result.code == "expired" and self._options.tls is None
+            self._record_claims(replica, {0}, "unavailable" if is_unsigned else result.code, self._unary_epoch)
         else:
             self._results[0] = result[0]
             self._connections.lateness.record_reply(replica, result[1])
@@ -365,6 +367,11 @@ class ChunkSubmission:
                 if len(refusal.tags) > len(self._messages) or unanswered.isdisjoint(refusal.tags):
                     raise VerificationError("a refusal names no outstanding tag, or too many")
                 error = ReplicaError(ERROR_CODE_NAMES.get(refusal.code, "unspecified"), refusal.message)
+                if error.code == "expired" and stream.signer:
+                    ids = self._message_ids
+                    stream.signer.check_expiry(
+                        (ids[tag] if tag < len(ids) else bytes(DIGEST_BYTES) for tag in refusal.tags), refusal.signature
+                    )
                 retry_after_s, tags = refusal.retry_after_ms / 1000 or RETRY_DELAY_S, set(refusal.tags)
                 self._record_failure(stream.replica, error, retry_after_s, is_large=tags <= self._large_tags)
                 self._handle_refusal(stream, tags, error.code)

@@ -36,6 +36,7 @@ pub struct ResultStream {
     /// Why the request ended early; reported after the results of the earlier batches.
     failure: Option<ApiError>,
     has_heartbeats: bool,
+    signer: Option<proto::AnswerSigner>,
     /// Runs from the last batch, while the client waits for a result.
     heartbeat_timer: Option<Pin<Box<Sleep>>>,
 }
@@ -76,6 +77,7 @@ impl ResultStream {
         client: Arc<ClientQuota>,
         reader: MessageReader,
         has_heartbeats: bool,
+        signer: Option<proto::AnswerSigner>,
     ) -> Self {
         let (session, replies) = Session::new(client);
         Self {
@@ -84,6 +86,7 @@ impl ResultStream {
             replies,
             failure: None,
             has_heartbeats,
+            signer,
             heartbeat_timer: None,
         }
     }
@@ -114,6 +117,12 @@ impl ResultStream {
         let (mut batch, mut size_bytes, mut next) = (self.create_batch(), 0, Some(first));
         while let Some(reply) = next {
             size_bytes += reply.get_size_bytes();
+            let signature = match (&reply, &self.signer) {
+                (Reply::Expired { message_ids, .. }, Some(signer)) => {
+                    signer.sign_expired_ids(message_ids).0.to_vec()
+                }
+                _ => Vec::new(),
+            };
             match reply {
                 Reply::Saved { proof, leaves } => {
                     batch.saved.push(proto::SavedGroup {
@@ -124,7 +133,7 @@ impl ResultStream {
                         siblings: proto::encode_digests(&leaves.siblings),
                     });
                 }
-                Reply::Refused { tags, error } => {
+                Reply::Refused { tags, error } | Reply::Expired { tags, error, .. } => {
                     let (code, retry_after_ms) = (error.code.into(), error.get_retry_after_ms());
                     batch.refusals.push(proto::Refusal {
                         tags,
@@ -132,6 +141,7 @@ impl ResultStream {
                         cause: error.get_cause().unwrap_or_default().into(),
                         message: error.message,
                         retry_after_ms,
+                        signature: signature.into(),
                     });
                 }
             }

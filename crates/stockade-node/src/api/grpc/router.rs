@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use hyper::body::Frame;
 use stockade_proto::{
-    self as proto, ErrorCode,
+    self as proto, AnswerSigner, ErrorCode,
     replication_server::{self, ReplicationServer},
     stockade_server::{SERVICE_NAME, StockadeServer},
 };
@@ -35,6 +35,7 @@ type BoxedService =
     BoxCloneSyncService<hyper::Request<Body>, hyper::Response<Body>, std::convert::Infallible>;
 
 pub struct GrpcRouter {
+    api: Arc<Api>,
     services: Vec<(&'static str, BoxedService)>,
 }
 
@@ -97,7 +98,8 @@ impl GrpcRouter {
                     .max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
             ),
             box_service(
-                HealthServer::new(HealthService(api)).max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
+                HealthServer::new(HealthService(api.clone()))
+                    .max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
             ),
             box_service(
                 configure_reflection()
@@ -112,7 +114,7 @@ impl GrpcRouter {
                     .max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
             ),
         ];
-        Self { services }
+        Self { api, services }
     }
 
     pub async fn handle_request(
@@ -141,11 +143,18 @@ impl GrpcRouter {
             body.is_unary_grpc = true;
             Body::new(body)
         };
-        let request = hyper::Request::from_parts(head, body);
+        let signer = AnswerSigner::from_headers(&head.headers, &self.api.keys, self.api.group_id);
+        if let Some(signer) = signer.clone().filter(|_| uri.path() == SUBMIT_STREAM_PATH) {
+            head.extensions.insert(signer);
+        }
+        let mut request = hyper::Request::from_parts(head, body);
+        let transcript = signer.as_ref().and_then(|signer| signer.record_request(&mut request));
         let Ok(mut response) = service.clone().oneshot(request).await;
         let output = response.extensions_mut().remove::<StreamOutput>().and_then(Arc::into_inner);
         if let Some(pages) = output.and_then(|output| output.into_inner().ok()) {
             *response.body_mut() = Body::new(http_body_util::StreamBody::new(pages.map(create_page_frame)));
+        } else if let Some((signer, transcript)) = signer.zip(transcript) {
+            response = signer.sign_response(&transcript, response).await;
         }
         // Failures of the gRPC library itself lack an error code.
         let is_library_failure =

@@ -122,8 +122,10 @@ impl Stockade for GrpcService {
             input.and_then(|input| input.into_inner().ok()).expect("the router inserts the only reference");
         let heartbeat =
             request.metadata().get(proto::HEARTBEAT_HEADER).filter(|value| *value == "1").cloned();
+        let signer = request.extensions_mut().remove();
         let (submissions, client) = (self.api.submissions.clone(), split_request(request).0.client);
-        let mut response = Response::new(ResultStream::new(submissions, client, reader, heartbeat.is_some()));
+        let mut response =
+            Response::new(ResultStream::new(submissions, client, reader, heartbeat.is_some(), signer));
         if let Some(value) = heartbeat {
             response.metadata_mut().insert(proto::HEARTBEAT_HEADER, value);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stockade_replica::Role;
 use stockade_storage::Reader;
-use stockade_types::Digest;
+use stockade_types::{Digest, SecretKey};
 use tokio::sync::watch;
 
 use super::{
@@ -30,6 +30,8 @@ pub struct ApiResources {
     pub events: EventReceiver,
     pub reader: Reader,
     pub latencies: StageLatencies,
+    /// The keys with which it signs answers. A follower has none.
+    pub keys: Vec<SecretKey>,
 }
 
 /// The state that all requests share.
@@ -37,6 +39,7 @@ pub struct Api {
     pub config: ApiConfig,
     pub group_id: Digest,
     pub is_follower: bool,
+    pub keys: Vec<SecretKey>,
     pub quotas: Arc<Quotas>,
     pub progress: Arc<LogProgress>,
     pub reads: Arc<Reads>,
@@ -68,6 +71,7 @@ impl Api {
             config,
             group_id: submissions.get_group_id(),
             is_follower: node.get_node_status().status.role == Role::Follower,
+            keys: resources.keys.clone(),
             submissions: Arc::new(submissions),
             service: ServiceCalls {
                 progress: progress.clone(),

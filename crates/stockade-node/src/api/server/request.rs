@@ -13,10 +13,10 @@ use futures_util::{FutureExt, future::Either};
 use hyper::{
     HeaderMap, Request, Response, Version,
     body::Incoming,
-    header::{CONTENT_TYPE, EXPECT, HeaderName, HeaderValue},
+    header::{CONTENT_TYPE, HeaderName, HeaderValue},
     http::request::Parts,
 };
-use stockade_proto::{ErrorCode, GROUP_ID_HEADER, HEARTBEAT_HEADER};
+use stockade_proto::{ErrorCode, GROUP_ID_HEADER, HEARTBEAT_HEADER, NONCE_HEADER, SIGNER_HEADER};
 use stockade_types::Digest;
 use tokio::runtime::Handle;
 use tonic::body::Body;
@@ -40,7 +40,8 @@ fn copy_head(head: &Parts) -> (Parts, usize) {
     copy.version = head.version;
     copy.uri = target.parse().unwrap_or_default();
     let mut size_bytes = target.len() + head.method.as_str().len();
-    for name in [EXPECT, HeaderName::from_static("grpc-encoding"), HeaderName::from_static(HEARTBEAT_HEADER)]
+    for name in ["expect", "grpc-encoding", HEARTBEAT_HEADER, NONCE_HEADER, SIGNER_HEADER]
+        .map(HeaderName::from_static)
     {
         if let Some(value) =
             head.headers.get(&name).and_then(|value| HeaderValue::from_bytes(value.as_bytes()).ok())

@@ -313,6 +313,7 @@ impl TestServer {
             events,
             reader: storage.reader,
             latencies: Default::default(),
+            keys: group.keys.clone(),
         };
         let config =
             NodeConfig { api: config, ..NodeConfig::new(epochs.get_group_id(), REPLICA, address, address) };

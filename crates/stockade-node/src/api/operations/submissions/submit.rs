@@ -186,7 +186,7 @@ impl Submissions {
                     Receipt { format_version: FORMAT_VERSION, inclusion, proof: proof.proof.clone() };
                 return Ok(SavedMessage { receipt, nonce, expires_at_ms, is_late: self.is_late() });
             }
-            Some(Reply::Refused { error, .. }) => error,
+            Some(Reply::Refused { error, .. } | Reply::Expired { error, .. }) => error,
             None => self.create_timeout_error(),
         };
         error.details.push(("message_id", message_id.to_string().into()));
@@ -355,7 +355,7 @@ fn describe_history_failure(error: ApiError) -> ApiError {
     }
 }
 
-/// Returns the replies for the saved messages of one session's waiters, and the error of each other tag.
+/// Returns the replies for the saved and the expired messages of one session's waiters, and the error of each other tag.
 fn read_answers(
     history: &History,
     evidence: &Evidence,
@@ -363,6 +363,7 @@ fn read_answers(
 ) -> (Vec<Reply>, Vec<(u64, ApiError)>) {
     let (mut replies, mut errors) = (Vec::new(), Vec::new());
     let mut leaves_by_height = BTreeMap::<u64, Vec<(u64, u64)>>::new();
+    let mut expired_by_time = BTreeMap::<u64, Vec<_>>::new();
     for (waiter, index) in job {
         let location = match *index {
             Some(index) => history.locate_index(index),
@@ -375,10 +376,8 @@ fn read_answers(
             }
             Ok(Location::Expired { timestamp_ms }) => {
                 history.store_expiry(waiter.id, waiter.expires_at_ms);
-                let message = format!(
-                    "expires_at_ms is before the block time {timestamp_ms}; the message is not saved and never will be"
-                );
-                ApiError::new(ErrorCode::Expired, message)
+                expired_by_time.entry(timestamp_ms).or_default().push((waiter.tag, waiter.id));
+                continue;
             }
             Ok(Location::Absent) if let Some(rejection) = &waiter.rejection => {
                 evidence.clone().err().unwrap_or_else(|| ApiError::invalid(rejection))
@@ -410,6 +409,9 @@ fn read_answers(
             }
             Err(error) => errors.extend(leaves.iter().map(|&(_, tag)| (tag, error.clone()))),
         }
+    }
+    for (timestamp_ms, messages) in expired_by_time {
+        replies.extend(Reply::from_expired_messages(&messages, timestamp_ms));
     }
     (replies, errors)
 }
