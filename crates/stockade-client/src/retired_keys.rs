@@ -10,11 +10,12 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering, task::Poll};
 
+use futures_util::future::join_all;
 use rand::seq::SliceRandom;
 use stockade_types::{
     BlockProof, Certificate, DeliverySummary, Digest, EpochChain, ReplicaId, get_pinned_window,
 };
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     FailureKind, Failures, ReplicaFailure,
@@ -31,6 +32,8 @@ const FINALITY_DEPTH: u64 = MAX_DESCENDANT_COUNT as u64;
 const MAX_ANCESTORS: usize = 16_384;
 /// Unless a source fails, this many are asked for the same summaries per `request_timeout`.
 const SOURCES_PER_TIMEOUT: u32 = 5;
+/// The ranges of 127 kB that are requested beside the next one. Their number doubles while they arrive in time.
+const MAX_PREFETCHED_RANGES: usize = 31;
 
 enum Confirmation {
     Confirmed,
@@ -288,13 +291,47 @@ impl Group {
         summary: DeliverySummary,
     ) -> Result<bool, ReplicaFailure> {
         let (mut proven_height, mut proven_digest) = self.find_closing_ancestor(closing, summary.height);
+        let get_range_start =
+            |height: u64| summary.height.max(height.saturating_sub(MAX_DESCENDANT_COUNT.into()));
+        let (max_round_time, mut prefetch_count) = (self.config.request_timeout / SOURCES_PER_TIMEOUT, 0);
         while proven_height > summary.height {
-            let height = summary.height.max(proven_height.saturating_sub(MAX_DESCENDANT_COUNT.into()));
-            let summaries = self.fetch_ancestors(sources, height, (proven_height, proven_digest)).await?;
-            (proven_height, proven_digest) = (height, summaries[0].compute_digest());
-            if height > summary.height {
-                self.insert_closing_ancestor(closing, height, proven_digest);
+            let (started_at, height) = (Instant::now(), get_range_start(proven_height));
+            let range_ends = std::iter::successors(Some(height), |&end| Some(get_range_start(end)));
+            let prefetches =
+                range_ends.take_while(|&end| end > summary.height).take(prefetch_count).map(|end| {
+                    tokio::time::timeout(
+                        max_round_time,
+                        self.fetch_summaries(sources[0], get_range_start(end), end),
+                    )
+                });
+            let prefetches = join_all(Vec::from_iter(prefetches));
+            let (summaries, prefetched) = tokio::join!(
+                self.fetch_ancestors(sources, height, (proven_height, proven_digest)),
+                prefetches
+            );
+            let mut is_round_timely = started_at.elapsed() < max_round_time;
+            let prefetched =
+                prefetched.into_iter().map(|result| result.ok()?.ok().map(|(summaries, _)| summaries));
+            for summaries in [Some(summaries?)].into_iter().chain(prefetched) {
+                let height = get_range_start(proven_height);
+                let is_linked = |summaries: &Vec<DeliverySummary>| {
+                    summaries.get((proven_height - height) as usize).map(DeliverySummary::compute_digest)
+                        == Some(proven_digest)
+                };
+                let Some(summaries) = summaries.filter(is_linked) else {
+                    is_round_timely = false;
+                    break;
+                };
+                (proven_height, proven_digest) = (height, summaries[0].compute_digest());
+                if height > summary.height {
+                    self.insert_closing_ancestor(closing, height, proven_digest);
+                }
             }
+            prefetch_count = if is_round_timely {
+                (2 * prefetch_count + 1).min(MAX_PREFETCHED_RANGES)
+            } else {
+                prefetch_count / 2
+            };
         }
         Ok(proven_digest == summary.compute_digest())
     }

@@ -2,12 +2,13 @@
 
 import json
 import struct
+import time
 from contextlib import suppress
 from hashlib import sha256
 
 import grpc
 import pytest
-from conftest import METHODS
+from conftest import LONG_TIMEOUTS, METHODS
 from nacl.signing import SigningKey
 
 from stockade_client import Client, Group, UnavailableError, VerificationError, verify_receipt
@@ -145,6 +146,30 @@ def test_read_and_subscription_continue_while_summaries_are_verified(create_mock
         heights = []
         assert read_page(create_mocked_client(handlers, range(4), group, stall_timeout_s=20))[0].payload == b"0"
         assert len(heights) > 6
+
+
+def test_summaries_are_fetched_concurrently(create_mocked_client, create_group, monkeypatch):
+    def record_open_calls(forward, request, context):
+        open_heights.add(request.height)
+        time.sleep(0.2)
+        open_counts.append(len(open_heights))
+        open_heights.discard(request.height)
+        return forward(request)
+
+    monkeypatch.setattr("stockade_client.connections.MAX_DESCENDANT_COUNT", 1)
+    group, open_heights, open_counts = create_group(), set(), []
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        for number in range(16):
+            client.submit_message(b"%d" % number)
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+    handlers = dict.fromkeys(("Read", "GetBlock", "GetBlockRange"), refuse_as_pruned)
+    client = create_mocked_client(
+        {**handlers, 0: {"GetBlockRange": record_open_calls}}, range(4), group, **LONG_TIMEOUTS
+    )
+    assert client.read_messages(0, 1)[0].payload == b"0"
+    assert max(open_counts) > 1
 
 
 def test_summaries_come_from_another_member_than_the_block(create_mocked_client, create_group, monkeypatch):

@@ -264,3 +264,19 @@ async fn read_and_subscription_end_once_no_new_summaries_are_verified() {
         [false; 2]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn summaries_of_a_long_epoch_are_fetched_in_few_round_trips() {
+    let (group, round_trip) = (MockGroup::start(&[]), Duration::from_millis(100));
+    group.lock_log().append_block(1, &[]);
+    group.lock_log().append_uncertified_blocks(30 * 1024);
+    group.lock_log().replace_keys();
+    group.lock_log().pruned_replicas = vec![1, 2, 3];
+    let client = group.create_client(ClientConfig::default());
+    client.refresh_epochs().await.unwrap();
+    group.lock_log().behaviors[1..].fill(Behavior::PruneLog);
+    group.lock_log().block_range_delay = round_trip;
+    let started_at = tokio::time::Instant::now();
+    assert_eq!(client.read_messages(0, 1).await.unwrap().len(), 1);
+    assert!(started_at.elapsed() < 10 * round_trip, "{:?}", started_at.elapsed());
+}

@@ -55,6 +55,8 @@ MAX_PINNED_DIGESTS, PINNED_WINDOW_BLOCKS = 64, 256
 MAX_CACHED_ANCESTORS = 16_384
 # Unless a source fails, this many are asked for the same summaries per `stall_timeout_s`.
 SOURCES_PER_TIMEOUT = 5
+# The ranges of 127 kB that are requested beside the next one. Their number doubles while they arrive in time.
+MAX_PREFETCHED_RANGES = 31
 # The service queries that may ask for an exact height at a time.
 MAX_EXACT_QUERIES = 8
 # Replica ids are below it. In calls, each configured follower has an id from here on.
@@ -436,13 +438,45 @@ class Connections:
                 proven_height, proven_digest = height, self._fetch_ancestor(sources, height, pinned, deadline).digest
                 self._insert_closing_ancestor(closing[1], *pinned)
                 self._insert_closing_ancestor(closing[1], proven_height, proven_digest)
+        max_round_s, prefetch_count = self.options.stall_timeout_s / SOURCES_PER_TIMEOUT, 0
         while proven_height > summary.height:
-            height = max(summary.height, proven_height - MAX_DESCENDANT_COUNT)
+            round_end, height = (
+                time.monotonic() + max_round_s,
+                max(summary.height, proven_height - MAX_DESCENDANT_COUNT),
+            )
+            range_ends = range(height, summary.height, -MAX_DESCENDANT_COUNT)[:prefetch_count]
+            prefetches = [self._prefetch_range(sources[0], summary.height, end, round_end) for end in range_ends]
             ancestor = self._fetch_ancestor(sources, height, (proven_height, proven_digest), deadline)
-            proven_height, proven_digest = height, ancestor.digest
-            if height > summary.height:
-                self._insert_closing_ancestor(closing[1], height, proven_digest)
+            is_round_timely = time.monotonic() < round_end
+            proven = [ancestor]
+            for prefetch in prefetches:
+                received = prefetch.receive_result(round_end - time.monotonic())
+                if not received or isinstance(bounds := received[1], ReplicaError) or bounds[1] != proven[-1]:
+                    is_round_timely = False
+                    break
+                proven.append(bounds[0])
+            for ancestor in proven:
+                proven_height, proven_digest = ancestor.height, ancestor.digest
+                if proven_height > summary.height:
+                    self._insert_closing_ancestor(closing[1], proven_height, proven_digest)
+            prefetch_count = (
+                min(2 * prefetch_count + 1, MAX_PREFETCHED_RANGES) if is_round_timely else prefetch_count // 2
+            )
         return proven_digest == summary.digest
+
+    def _prefetch_range(
+        self, source: int, min_height: int, last_height: int, deadline: float
+    ) -> CallSet[tuple[Summary, Summary]]:
+        """Start a call for the first and the last of the linked summaries up to `last_height`."""
+
+        def fetch_bounds(source: int) -> tuple[Summary, Summary]:
+            height = max(min_height, last_height - MAX_DESCENDANT_COUNT)
+            summaries, _ = self._fetch_summaries(source, height, last_height, deadline)
+            return summaries[0], summaries[last_height - height]
+
+        calls = CallSet(fetch_bounds)
+        calls.start_call(source)
+        return calls
 
     def _insert_closing_ancestor(self, closing_digest: bytes, height: int, digest: bytes) -> None:
         with self._certificate_lock:
