@@ -1,6 +1,7 @@
 """A member that replies `is_late` is avoided, and cannot use that to move the load of others."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -30,7 +31,8 @@ def create_handlers(calls, late_replicas):
 @pytest.mark.parametrize(
     ("entry", "payload"), [(None, b"unary"), (None, bytes(40_000)), (0, bytes(40_000))], ids=["unary", "large", "entry"]
 )
-def test_late_member_gets_no_further_message(create_mocked_client, entry, payload):
+def test_late_member_gets_no_further_message(create_mocked_client, monkeypatch, entry, payload):
+    monkeypatch.setattr(lateness, "FIRST_LATENESS_LIFETIME_S", 120)
     calls = []
     client = create_mocked_client(create_handlers(calls, {0}), range(4), hedge_delay_s=20)
     for _ in range(4):
@@ -70,3 +72,16 @@ def test_new_view_ends_the_lateness(create_mocked_client):
     for payload in (b"new view", b"timely"):
         client.submit_message(payload)
     assert calls == [0, 1, 1, 0]
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_messages_without_a_copy_return_soon_to_a_member_that_was_late_only_once(client, monkeypatch, is_large):
+    now_s = 0
+    monkeypatch.setattr(lateness, "time", SimpleNamespace(monotonic=lambda: now_s))
+    members, epoch = lateness.LateMembers(SimpleNamespace(are_hosts_full=not is_large)), client.group.get_newest_epoch()
+    for delay_s, is_first in [(0, True), (0, False), (120, False), (240, True)]:
+        now_s += delay_s
+        members.record_reply(0, is_late=True)
+        assert members.list_late_replicas(epoch, is_large=is_large) == {0}
+        now_s += lateness.FIRST_LATENESS_LIFETIME_S
+        assert members.list_late_replicas(epoch, is_large=is_large) == (set() if is_first else {0})

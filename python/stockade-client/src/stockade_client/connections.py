@@ -140,7 +140,10 @@ class Connections:
         now = time.monotonic()
         replicas = sorted((item.replica for item in self.group.get_newest_epoch().members), key=self._ranks.__getitem__)
         end_times = {replica: self._avoidances.get(replica, (0.0, 0.0))[0] for replica in replicas}
-        usable, late = [replica for replica in replicas if end_times[replica] <= now], self.list_late_replicas()
+        usable, late = (
+            [replica for replica in replicas if end_times[replica] <= now],
+            self.list_late_replicas(is_large=is_large),
+        )
         preferred = [replica for replica in usable if replica not in late]
         avoided = sorted((replica for replica in replicas if end_times[replica] > now), key=end_times.__getitem__)
         offset = rotation % max(len(preferred), 1)
@@ -152,8 +155,8 @@ class Connections:
         avoided = self.list_avoided_replicas()
         return [follower for follower in self.follower_addresses if follower not in avoided]
 
-    def list_late_replicas(self) -> set[int]:
-        return self.lateness.list_late_replicas(self.group.get_newest_epoch())
+    def list_late_replicas(self, *, is_large: bool = False) -> set[int]:
+        return self.lateness.list_late_replicas(self.group.get_newest_epoch(), is_large=is_large)
 
     def list_congested_replicas(self, *, is_large: bool = False) -> set[int]:
         now, congestions = time.monotonic(), self._congestions.copy()

@@ -161,7 +161,7 @@ class ChunkSubmission:
         return [self._results[tag] for tag in range(len(self._messages))]
 
     def _is_entry_avoided(self) -> bool:
-        late = self._connections.list_late_replicas()
+        late = self._connections.list_late_replicas(is_large=self._has_large_message())
         avoided = self._connections.list_avoided_replicas() | late
         return self._entry in late or (self._entry in avoided and not avoided >= set(self._connections.rank_replicas()))
 
