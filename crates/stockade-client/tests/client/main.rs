@@ -7,6 +7,7 @@ mod failover;
 mod followers;
 mod late_refusals;
 mod mock;
+mod mutations;
 mod negative_answers;
 mod overload;
 mod reading;
