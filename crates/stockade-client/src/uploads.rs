@@ -1,6 +1,6 @@
 //! Decides whether the upload of a large message gets more time before it is hedged. No I/O.
 //!
-//! Invariant: a replica's claims of progress postpone a hedge only up to the time of an upload at 100 kB/s, and not at
+//! Invariant: the replicas' claims of progress postpone the hedges of one message only up to the time of an upload at 100 kB/s, and not at
 //! all while the client knows that its uplink is faster.
 //! Rationale: on a slow uplink a second copy would make both too slow.
 //! Memory: O(`MAX_MEMBERS`).

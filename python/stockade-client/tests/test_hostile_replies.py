@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import grpc
@@ -18,6 +19,7 @@ from stockade_client import (
 )
 from stockade_client import stockade_pb2 as pb
 from stockade_client.failures import REPLICA_ERRORS
+from stockade_client.submission import ChunkSubmission
 
 
 def test_submission_stops_at_the_first_refusal_without_a_tag(create_mocked_client, monkeypatch):
@@ -90,3 +92,26 @@ def test_compressed_reply_is_not_decompressed(client, create_mocked_client):
 
     with pytest.raises(REPLICA_ERRORS):
         create_mocked_client({"Read": handle_read})._connections.call_method(0, "Read", pb.ReadRequest(), pb.Page, 60)
+
+
+def test_client_leaves_a_member_that_stays_below_the_hedge_delay(create_mocked_client):
+    def delay_receipt(forward, request, context):
+        delayed.append(request)
+        time.sleep(1.5)
+        return forward(request)
+
+    delayed = []
+    client = create_mocked_client({"Submit": delay_receipt}, **LONG_TIMEOUTS)
+    for _ in range(20):
+        client.submit_message(b"small")
+    assert len(delayed) < 20
+
+
+def test_claims_of_upload_progress_extend_only_one_attempt_of_a_message(client):
+    submission = ChunkSubmission(client._connections, client._checker, [client.create_message(bytes(2**21))], 0, None)
+    submission._upload_bytes, now = 2**21, time.monotonic()
+    for started_at in (now - 24, now):
+        submission._record_upload_progress(
+            SimpleNamespace(started_at=started_at), pb.ResultBatch(partial_batch_bytes=1)
+        )
+    assert submission._hedge_time < now

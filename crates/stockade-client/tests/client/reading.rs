@@ -268,7 +268,7 @@ async fn read_and_subscription_end_once_no_new_summaries_are_verified() {
 #[tokio::test(start_paused = true)]
 async fn summaries_of_a_long_epoch_are_fetched_in_few_round_trips() {
     let (group, round_trip) = (MockGroup::start(&[]), Duration::from_millis(100));
-    group.lock_log().append_block(1, &[]);
+    (0..2).for_each(|_| group.lock_log().append_block(1, &[]));
     group.lock_log().append_uncertified_blocks(30 * 1024);
     group.lock_log().replace_keys();
     group.lock_log().pruned_replicas = vec![1, 2, 3];

@@ -35,6 +35,7 @@ from .failures import (
     list_claimants,
 )
 from .group import Group, decode_block_proof, decode_summaries
+from .latencies import LatencyRanking
 from .lateness import LateMembers
 from .messages import Message
 from .options import ClientOptions
@@ -106,6 +107,7 @@ class Connections:
         self.exact_query_permits = threading.Semaphore(MAX_EXACT_QUERIES)
         self.pace = BlockPace()
         self.lateness = LateMembers(self.pace)
+        self.latencies = LatencyRanking()
         self.copy_pacers: defaultdict[int, CopyPacer] = defaultdict(CopyPacer)
         self.has_connected = False
         # When a large upload last showed that the uplink is fast.
@@ -149,6 +151,13 @@ class Connections:
         offset = rotation % max(len(preferred), 1)
         preferred = preferred[offset:] + preferred[:offset] + [replica for replica in usable if replica in late]
         return sorted(preferred, key=lambda item: max(self._congestions.get((item, is_large), 0.0), now)) + avoided
+
+    def choose_fastest_replica(self, rotation: int) -> int:
+        """Return the entry replica for a small message. A hostile member can stay just below `hedge_delay_s`."""
+        ranked = self.rank_replicas(rotation)
+        excluded = self.list_avoided_replicas() | self.list_late_replicas() | self.list_congested_replicas()
+        candidates = [replica for replica in ranked if replica not in excluded] or ranked[:1]
+        return self.latencies.choose_replica(candidates[: self.group.get_newest_epoch().get_max_faulty() + 1])
 
     def list_usable_followers(self) -> list[int]:
         """Return the followers that are not avoided, in this client's random order."""

@@ -17,7 +17,7 @@ LATENESS_LIFETIME_S = 120.0
 LATENESS_LIFETIME_WITHOUT_COPIES_S = 30.0
 # Replaces both for messages without a copy, unless the member was also late within LATENESS_LIFETIME_S of its last
 # return. One pause of a host looks like a leader's first attack, which thus gains one return.
-FIRST_LATENESS_LIFETIME_S = 5.0
+FIRST_LATENESS_LIFETIME_S = 8.0
 # After that lifetime the member gets one attempt as a probe, and no other for this long unless it replies timely.
 PROBE_TIMEOUT_S = 2.0
 

@@ -59,6 +59,8 @@ FIRST_TRANSFER_S_PER_BYTE = 4e-6
 LARGE_UPLOAD_BYTES = 512 * 1024
 UPLOAD_PROGRESS_LIFETIME_S = 3.0
 FAST_UPLINK_LIFETIME_S = 60.0
+# The members that get a large message at once after an extended upload has failed. More would exceed a usual uplink.
+MAX_URGENT_ATTEMPTS = 4
 SILENCE_CHECK_INTERVAL_S = 0.5
 MAX_RETRY_AFTER_S = 2.0
 MAX_OUTAGE_PAUSE_S = 1.0
@@ -115,6 +117,9 @@ class ChunkSubmission:
         self._busy_reply_count, self._max_busy_delay_s = 0, 0.0
         # The payload bytes of the newest streamed attempt.
         self._upload_bytes = 0
+        # The start of the first attempt that has claimed upload progress. All attempts share one extension.
+        self._extended_since: float | None = None
+        self._urgent_attempt_count = 0
 
     def collect_results(self) -> list[Receipt | StockadeError]:
         deadline = self._deadline
@@ -201,7 +206,7 @@ class ChunkSubmission:
     def _submit_unary(self) -> None:
         """Make the first attempt as a blocking call of a reused thread, which needs far less CPU time than a stream."""
         connections = self._connections
-        replica = connections.rank_replicas(self._rotation)[0] if self._entry is None else self._entry
+        replica = connections.choose_fastest_replica(self._rotation) if self._entry is None else self._entry
         timeout_s = min(self._options.hedge_delay_s, self._options.timeout_s)
         connections.lateness.record_attempt(replica)
         pacer, started_at, latency_s = connections.copy_pacers[replica], time.monotonic(), None
@@ -209,8 +214,10 @@ class ChunkSubmission:
         self._unary_call.start_call(replica)
         if not self._collect_unary_result(timeout_s):
             self._record_failure(replica, ReplicaError("timeout", f"no receipt within {timeout_s} s"))
+            connections.latencies.record_latency(replica, timeout_s)
         elif not self._pending:
             pacer.record_latency(latency_s := time.monotonic() - started_at)
+            connections.latencies.record_latency(replica, latency_s)
         pacer.record_outcome(latency_s, timeout_s)
 
     def _collect_unary_result(self, timeout_s: float) -> bool:
@@ -270,6 +277,11 @@ class ChunkSubmission:
         # Concurrent attempts share the uplink, so a hedge gets twice the time of a transfer.
         transfer_s = byte_count * (2 * TRANSFER_S_PER_BYTE if active else FIRST_TRANSFER_S_PER_BYTE)
         self._hedge_time = now + self._options.hedge_delay_s + transfer_s
+        if self._extended_since and now - self._extended_since >= self._options.lifetime_s / 2:
+            # An extended upload has left no time to try hostile members one after another.
+            self._urgent_attempt_count += 1
+            if self._urgent_attempt_count < min(self._epoch.get_max_faulty(), MAX_URGENT_ATTEMPTS):
+                self._hedge_time = now
         return now
 
     def _is_busy_verdict_due(self, active: set[int]) -> bool:
@@ -395,7 +407,8 @@ class ChunkSubmission:
         if response.saved and now - stream.started_at < self._upload_bytes * FIRST_TRANSFER_S_PER_BYTE:
             connections.fast_upload_at = now
         elif response.partial_batch_bytes and now - connections.fast_upload_at >= FAST_UPLINK_LIFETIME_S:
-            latest_time = stream.started_at + self._upload_bytes * ATTEMPT_TIMEOUT_S_PER_BYTE
+            self._extended_since = self._extended_since or stream.started_at
+            latest_time = self._extended_since + self._upload_bytes * ATTEMPT_TIMEOUT_S_PER_BYTE
             self._hedge_time = max(self._hedge_time, min(now, latest_time) + UPLOAD_PROGRESS_LIFETIME_S)
 
     def _handle_saved(self, stream: Stream, saved: pb.SavedGroup) -> None:
