@@ -127,10 +127,18 @@ impl Group {
     pub fn append_epoch(&self, proof: EpochProof) -> Result<(), EpochChainError> {
         let mut proofs = lock(&self.proofs);
         let mut epochs = lock(&self.epochs);
-        let known_recovery = epochs.get_newest().last_recovery;
+        let (known_recovery, known_number) =
+            (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number);
         Arc::make_mut(&mut epochs).append_proof(proof.into())?;
         if epochs.get_newest().last_recovery != known_recovery {
             proofs.clear();
+        }
+        // A key that this epoch retires may have completed a certificate, which then needs a confirmation.
+        if epochs.get_newest().epoch.number > known_number {
+            proofs.retain(|_, proof| {
+                !epochs.rests_on_retired_keys(&proof.certificate)
+                    && !epochs.needs_retired_keys(&proof.certificate)
+            });
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Group {
         if self.config.allow_stale { Ok(()) } else { self.confirm_history(source).await }
     }
 
-    /// Call it after verifying an answer of `source`. If it reveals a recovery, the caller discards that answer.
+    /// Call it after verifying an answer of `source`. If it reveals an epoch, the caller verifies that answer again.
     pub async fn confirm_history(self: &Arc<Self>, source: ReplicaId) -> Result<(), ReplicaFailure> {
         self.calibrate_block_clock(source).await;
         let timestamp_ms =

@@ -288,10 +288,10 @@ impl Link {
     async fn handle_saved(&self, saved: proto::SavedGroup, is_late: bool) -> Result<(), ReplicaFailure> {
         let replica = self.replica;
         let (proof, tree) = loop {
-            let recovery = self.group.get_membership().last_recovery;
+            let membership = self.group.get_membership();
             let verified = self.verify_saved(&saved).await?;
             self.group.confirm_history(replica).await?;
-            if self.group.get_membership().last_recovery == recovery {
+            if self.group.is_newest_epoch(&membership) {
                 break verified;
             }
         };

@@ -152,13 +152,13 @@ async fn fetch_confirmed_answer<Q: Query>(
     replica: ReplicaId,
 ) -> CallResult<Q> {
     loop {
-        let recovery = group.get_membership().last_recovery;
+        let membership = group.get_membership();
         let answer = query.ask_replica(group, replica).await?;
         if matches!(answer, Answer::Claimed(_)) {
             return Ok(answer);
         }
         group.confirm_read(replica).await?;
-        if group.get_membership().last_recovery == recovery {
+        if group.is_newest_epoch(&membership) {
             return Ok(answer);
         }
     }

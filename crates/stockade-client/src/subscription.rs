@@ -98,6 +98,7 @@ async fn read_pages(
         pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
     {
         progress.is_verifying.store(true, Ordering::Relaxed);
+        let (membership, block_proof) = (group.get_membership(), page.block_proof.clone());
         let VerifiedPage { messages, position, result_proofs } =
             verify_page(group, replica, request, page).await?;
         // An empty page also sets the subscription's position, if it proves more of the log.
@@ -105,6 +106,12 @@ async fn read_pages(
         if !messages.is_empty() || end_index > confirmed_end_index {
             group.confirm_read(replica).await?;
             confirmed_end_index = end_index;
+            // The subscription itself discards the pages that precede a recovery.
+            if !group.is_newest_epoch(&membership)
+                && group.get_membership().last_recovery == membership.last_recovery
+            {
+                group.verify_encoded_proof(replica, &block_proof).await?;
+            }
         }
         let confirmation = group.confirm_page_results(&result_proofs).await;
         if confirmation != Ok(true) {

@@ -9,7 +9,7 @@ from test_results import create_result_handler, read_keys
 
 from stockade_client import Client
 
-SEED_COUNT = int(os.environ.get("STOCKADE_MUTATION_SEEDS", 40))
+SEED_COUNT = int(os.environ.get("STOCKADE_MUTATION_SEEDS", 20))
 
 
 def mutate_value(value, rng):

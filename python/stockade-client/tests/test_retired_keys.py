@@ -11,7 +11,7 @@ import pytest
 from conftest import LONG_TIMEOUTS, METHODS
 from nacl.signing import SigningKey
 
-from stockade_client import Client, Group, UnavailableError, VerificationError, verify_receipt
+from stockade_client import Client, ExpiredError, Group, UnavailableError, VerificationError, verify_receipt
 from stockade_client import stockade_pb2 as pb
 from stockade_client.codec import SUMMARY_LAYOUT
 from stockade_client.hashing import COMMIT_DOMAIN, SUMMARY_DOMAIN
@@ -79,6 +79,22 @@ def test_certificate_of_retired_keys_needs_confirmation_by_current_members(creat
     client = create_mocked_client(handlers, group=group)
     assert client.lookup_message(unsaved) is None
     assert [message.payload for message in client.read_messages(0)] == [b"genuine"]
+
+
+def test_block_is_verified_again_if_its_confirmation_reveals_retired_keys(create_mocked_client, create_group):
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        unsaved = client.create_message(b"forged")
+        client.submit_messages([b"genuine"])
+    keys = {replica: read_key(group, replica) for replica in (0, 2, 3)}
+    forged = forge_receipt(client.group.group_id, keys, unsaved.compute_id(client.group.group_id))
+    handlers = {"Lookup": lambda *_: pb.LookupResponse(state=pb.MESSAGE_STATE_SAVED, receipt=forged)}
+    outdated_client = create_mocked_client(handlers, group=group)
+    for replica in (3, 2):
+        rotate_key(group, replica)
+    with suppress(ExpiredError):
+        assert outdated_client.lookup_message(unsaved) is None
 
 
 def refuse_as_pruned(forward, request, context):

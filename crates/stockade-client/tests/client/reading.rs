@@ -280,3 +280,19 @@ async fn summaries_of_a_long_epoch_are_fetched_in_few_round_trips() {
     assert_eq!(client.read_messages(0, 1).await.unwrap().len(), 1);
     assert!(started_at.elapsed() < 10 * round_trip, "{:?}", started_at.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn block_is_verified_again_if_its_confirmation_reveals_retired_keys() {
+    let group = MockGroup::start(&[Behavior::ForgeFirstBlock]);
+    (0..4).for_each(|_| group.lock_log().append_block(1, &[]));
+    group.lock_log().replace_keys();
+    group.lock_log().epoch_hiders = vec![0];
+    let config =
+        ClientConfig { followers: vec![group.api_addresses[&FIRST_REPLICA].clone()], ..Default::default() };
+    let expected = group.lock_log().list_messages()[0].clone();
+    assert_eq!(group.create_client(config.clone()).read_messages(0, 1).await.unwrap()[0].message, expected);
+    assert_eq!(
+        group.create_client(config).subscribe(0).receive_messages().await.unwrap()[0].message,
+        expected
+    );
+}

@@ -97,6 +97,7 @@ class Connections:
         self._certificates: dict[tuple[int, bytes], bytes] = {}
         # The newest recovery when `_certificates` and `_newest_position` were last emptied.
         self._cached_recovery = group.last_recovery
+        self._cached_epoch = group.get_newest_epoch()
         self._certificate_lock = threading.Lock()
         # The digests of a closing summary's ancestors, by the digest of that summary and their height.
         self._closing_ancestors: dict[tuple[bytes, int], bytes] = {}
@@ -364,6 +365,9 @@ class Connections:
         with self._certificate_lock:
             if self._cached_recovery != self.group.last_recovery:
                 self._certificates, self._newest_position, self._cached_recovery = {}, None, self.group.last_recovery
+            # A key that a new epoch retires may have completed a certificate, which then needs a confirmation.
+            if self._cached_epoch is not (epoch := self.group.get_newest_epoch()):
+                self._certificates, self._cached_epoch = {}, epoch
         is_ambiguous = self.group.rests_on_retired_keys(certificate) or self.group.needs_retired_keys(certificate)
         if is_ambiguous and key not in self._certificates:
             self.group.verify_certificate(certificate)

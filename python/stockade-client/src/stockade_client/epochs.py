@@ -102,7 +102,7 @@ class EpochChecker:
             self.confirm_history(source, timeout_s)
 
     def confirm_history(self, source: int, timeout_s: float) -> None:
-        """Call it after verifying an answer of `source`. If it reveals a recovery, the caller discards that answer."""
+        """Call it after verifying an answer of `source`. If it reveals an epoch, the caller verifies it again."""
         self._calibrate_block_clock(source)
         timestamp_ms = None if self.is_history_current() else self._fetch_newest_timestamp_ms(source, timeout_s)
         if not self.is_history_current():

@@ -210,12 +210,12 @@ class QueryRun(Generic[T, Claim]):
 
     def _fetch_confirmed_answer(self, replica: int, timeout_s: float) -> Proven[T] | Claim:
         while True:
-            recovery = self._connections.group.last_recovery
+            epoch = self._connections.group.get_newest_epoch()
             answer = self._query.ask_replica(self._connections, replica, timeout_s)
             if not isinstance(answer, Proven):
                 return answer
             self._checker.confirm_read(replica, timeout_s)
-            if self._connections.group.last_recovery == recovery:
+            if self._connections.group.get_newest_epoch() is epoch:
                 return answer
 
     def _ask_followers_until_deadline(self, followers: list[int]) -> Proven[T] | None:

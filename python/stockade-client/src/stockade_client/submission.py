@@ -181,11 +181,11 @@ class ChunkSubmission:
     def _confirm_block(self, replica: int, tags: list[int], verify_block: Callable[[], ProvenBlock]) -> ProvenBlock:
         """Return the block that holds the messages of `tags`, unless a recovery has abandoned it."""
         while True:
-            recovery, block = self._connections.group.last_recovery, verify_block()
+            epoch, block = self._connections.group.get_newest_epoch(), verify_block()
             messages = (self._messages[tag] for tag in tags)
             self._checker.block_clock.record_receipts(messages, block.summary.timestamp_ms, get_local_time())
             self._checker.confirm_history(replica, self._options.stall_timeout_s)
-            if self._connections.group.last_recovery == recovery:
+            if self._connections.group.get_newest_epoch() is epoch:
                 return block
 
     def _call_submit(self, replica: int) -> tuple[Receipt, bool]:
@@ -227,9 +227,12 @@ class ChunkSubmission:
         self._unary_call, (replica, result) = None, received
         if isinstance(result, ReplicaError):
             self._record_failure(replica, result)
-            # Without TLS, only a stream has a signed `expired`.
-            is_unsigned = result.code == "expired" and self._options.tls is None
-            self._record_claims(replica, {0}, "unavailable" if is_unsigned else result.code, self._unary_epoch)
+            if result.code == "expired" and self._options.tls is None:
+                # Only a stream has a signed `expired`, so the next attempt repeats the message there.
+                self._entry = replica
+                del self._retry_times[replica]
+            else:
+                self._record_claims(replica, {0}, result.code, self._unary_epoch)
         else:
             self._results[0] = result[0]
             self._connections.lateness.record_reply(replica, result[1])

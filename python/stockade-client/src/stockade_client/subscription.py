@@ -381,11 +381,14 @@ class Subscription:
         self._waited_s += max(self._stream.received_at - self._waiting_since, 0)
         self._waiting_since = None
         self._stream.acknowledge_response()
+        epoch = self._connections.group.get_newest_epoch()
         messages, position = verify_page(self._connections, replica, response, self._stream_index, self._verifier)
         # An empty page also sets the position, if it proves more of the log.
         has_new_position = bool(messages) or get_end_index(position) > get_end_index(self._position)
         if has_new_position:
             self._checker.confirm_read(replica, stall_timeout_s)
+            if self._connections.group.get_newest_epoch() is not epoch and not self._has_unchecked_recovery():
+                self._connections.verify_block_proof(replica, response.block_proof)
         self._has_received_page = True
         self._silent_replicas.clear()
         self._slow_replicas.clear()
