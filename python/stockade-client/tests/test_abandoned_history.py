@@ -12,6 +12,7 @@ from test_recovery import recover_group
 
 from stockade_client import (
     Client,
+    ClientOptions,
     ExpiredError,
     HistoryReplacedError,
 )
@@ -95,3 +96,25 @@ def test_receipts_of_new_messages_need_no_epoch_check(shared_group):
             client._checker.confirm_epoch = confirm_epoch = Mock()
             submit(client, b"ordinary")
             confirm_epoch.assert_not_called()
+
+
+def test_read_that_spans_a_recovery_returns_one_history(recovery, create_mocked_client, monkeypatch):
+    """The first page arrives while its block is still recent."""
+    monkeypatch.setattr("stockade_client.queries.HEDGE_DELAY_S", 60)
+    pages = [recovery.page]
+    handlers = {"Read": lambda forward, request, _: pages.pop() if pages else forward(request)}
+    client = create_mocked_client(handlers, group=recovery.old_group, **LONG_TIMEOUTS)
+    client._checker.confirm_read = Mock()
+    assert [message.payload for message in client.read_messages(1, 2)] == [b"new", b"newest"]
+
+
+def test_results_that_span_a_recovery_are_of_one_history(client):
+    def fetch_result(indexes, *_, **__):
+        history = histories.pop(0)
+        client._results._connections.group.last_recovery = history
+        return [(indexes[0], history)], SimpleNamespace(proofs=[])
+
+    histories = ["old", "new", "new", "new"]
+    client._results._connections = SimpleNamespace(options=ClientOptions(), group=SimpleNamespace(last_recovery="old"))
+    client._results._fetch_results, client._results._confirm_answer = fetch_result, Mock()
+    assert client._results.wait_for_results([1, 2], set()) == [(1, "new"), (2, "new")]

@@ -198,9 +198,17 @@ class Client:
         """
         check_range("from_index", from_index, 0, 2**63)
         check_range("limit", limit, 1, 2**32 - 1)
+        verifier, deadline = self._verifier if results else None, time.monotonic() + self._connections.options.timeout_s
+        while (messages := self._read_pages(from_index, limit, verifier, deadline)) is None:
+            pass
+        return messages
+
+    def _read_pages(
+        self, from_index: int, limit: int, verifier: ResultVerifier | None, deadline: float
+    ) -> list[LogMessage] | None:
+        """Return None if a recovery follows the first page, since the pages could be of two histories."""
         messages: list[LogMessage] = []
-        end_index, verifier = MAX_INDEX, self._verifier if results else None
-        deadline = time.monotonic() + self._connections.options.timeout_s
+        end_index, recovery = MAX_INDEX, self.group.last_recovery
 
         def find_end_index() -> None:
             nonlocal end_index
@@ -214,6 +222,8 @@ class Client:
                 start_job(find_end_index)
             query = PageQuery(from_index + len(messages), limit - len(messages), verifier)
             page = self._run_query(query, rotation, deadline)
+            if self.group.last_recovery != recovery:
+                return None
             messages += page
             if not page or len(messages) == limit or from_index + len(messages) >= end_index:
                 break

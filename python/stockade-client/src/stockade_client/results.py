@@ -117,7 +117,7 @@ class ResultReader:
         """
         results: list[ProvenResult] = []
         timeout_s, rotations = self._connections.options.timeout_s, count()
-        deadline = time.monotonic() + timeout_s
+        deadline, recovery = time.monotonic() + timeout_s, self._connections.group.last_recovery
         while len(results) < len(indexes):
             try:
                 requested = indexes[len(results) : len(results) + MAX_REQUESTED_INDEXES]
@@ -126,6 +126,10 @@ class ResultReader:
                 self._confirm_answer(answer, are_blocks_verified, deadline)
             except REPLICA_ERRORS as error:
                 self._pause_or_fail(indexes[len(results)], deadline, error)
+                continue
+            if self._connections.group.last_recovery != recovery:
+                # The results so far may be of the abandoned history.
+                results, recovery = [], self._connections.group.last_recovery
                 continue
             results += fetched
             # After short answers it restarts only once the members have been asked before the followers.
