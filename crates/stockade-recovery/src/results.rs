@@ -152,6 +152,11 @@ pub(crate) fn restore_results(
     // A damaged entry shows only that something is lost. The description has the exact indexes.
     loss.result_indexes =
         loss.result_indexes.compute_intersection(&backup.inspect_contents()?.result_indexes.stored);
+    // Likewise, a damaged file of certificates may never have had a proof of a result.
+    let never_proven =
+        loss.proof_indexes.compute_difference(&backup.inspect_contents()?.result_indexes.proven);
+    loss.proof_indexes = loss.proof_indexes.compute_difference(&never_proven);
+    omissions.unproven_indexes.extend(never_proven.iter_ranges());
     loss.add_loss(&backup.inspect_contents()?.lost_results);
     if !loss.is_empty() {
         loss.remove_held_results(

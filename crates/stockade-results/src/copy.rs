@@ -16,7 +16,8 @@ use crate::{
     RESULT_DIRECTORY, ResultLog, ResultLoss, ResultStore,
     buffer::copy_range,
     certificates::CertificateStore,
-    inspection::{BodyDamage, ProofCheck, visit_segments},
+    inspection::{BodyDamage, ProofCheck, inspect_results, visit_segments},
+    records::IntactRecords,
     roots::RootStore,
     segment::StoredBlock,
     withdrawal::Withdrawals,
@@ -121,8 +122,10 @@ fn copy_all_results(
     let entry_loss = visit_segments(&source, |blocks| copy.copy_blocks(blocks))?;
     copy.target.sync_results()?;
     let (certificates, mut loss) = (CertificateStore::open(&source)?, ResultLoss::default());
+    let mut has_damaged_certificates = false;
     for heights in certificates.list_spans().into_iter().filter(|heights| *heights.start() <= max_height) {
-        let mut records = certificates.list_records(&heights)?;
+        let IntactRecords { mut records, is_damaged } = certificates.read_records(&heights)?;
+        has_damaged_certificates |= is_damaged;
         // An abandoned epoch can have the number of a current one, and its certificates would replace valid ones.
         records.retain(|certified| {
             log.is_none_or(|log| {
@@ -135,6 +138,12 @@ fn copy_all_results(
     copy.target.roots.copy_records(&roots, &copy.withdrawn_heights)?;
     loss.result_indexes = entry_loss.indexes.compute_union(&copy.damage.indexes);
     (loss.proof_indexes, loss.root_files) = (copy.proofs.list_lost_indexes(), roots.list_damaged_files()?);
+    // The check of the entries has read the files earlier, perhaps without an error.
+    if has_damaged_certificates {
+        let copied_indexes = inspect_results(target_data_directory)?.indexes.proven;
+        loss.proof_indexes
+            .extend(copy.proofs.proven_indexes.compute_difference(&copied_indexes).iter_ranges());
+    }
     Ok(ResultCopyReport { loss, ..copy.report })
 }
 

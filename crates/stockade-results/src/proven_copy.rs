@@ -20,6 +20,7 @@ use crate::{
     entry::Entry,
     inspection::visit_segments,
     prover::covers_height,
+    records::IntactRecords,
     roots::RootStore,
     segment::StoredBlock,
     valid_roots::ValidRoots,
@@ -31,6 +32,7 @@ enum ProofLookup {
     /// It is `None` if no certificate has current keys, and the target keeps the block's root.
     Verified(Option<Arc<CertifiedBlocks>>),
     RetiredKeys,
+    /// Also if damage may hide a certificate.
     Invalid,
     /// Also if the certificates are of epochs that are unknown or abandoned.
     Absent,
@@ -167,8 +169,11 @@ impl ProvenCopy<'_> {
     }
 
     fn find_proof(&mut self, block: BlockResults) -> io::Result<ProofLookup> {
-        let (mut lookup, epochs) = (ProofLookup::Absent, self.log.epochs);
-        for certified in self.certificates.list_records(&(block.height..=block.height))? {
+        let IntactRecords { records, is_damaged } =
+            self.certificates.read_records(&(block.height..=block.height))?;
+        let (mut lookup, epochs) =
+            (if is_damaged { ProofLookup::Invalid } else { ProofLookup::Absent }, self.log.epochs);
+        for certified in records {
             let certificate = &certified.certificate;
             if certified.blocks.binary_search(&block).is_err()
                 || !covers_height(certificate, epochs, block.height)

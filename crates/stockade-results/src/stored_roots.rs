@@ -14,8 +14,14 @@ use crate::ResultProver;
 pub(crate) enum StoredRoots {
     /// The statement of the member's blocks, or its kept one of a whole window, has the requested root.
     Equal,
-    /// `blocks` are in ascending order of height. `withdrawn_heights` are the absent ones that are withdrawn or suspended.
-    Different { blocks: Vec<BlockResults>, absent_heights: HeightRanges, withdrawn_heights: HeightRanges },
+    /// `blocks` are in ascending order of height. `withdrawn_heights` are the absent ones that are withdrawn or suspended,
+    /// and `withdrawn_blocks` the stored results that are withdrawn for good.
+    Different {
+        blocks: Vec<BlockResults>,
+        absent_heights: HeightRanges,
+        withdrawn_heights: HeightRanges,
+        withdrawn_blocks: Vec<BlockResults>,
+    },
 }
 
 impl StoredRoots {
@@ -31,6 +37,10 @@ impl StoredRoots {
 
     pub fn is_absent(&self, height: u64) -> bool {
         matches!(self, Self::Different { absent_heights, .. } if absent_heights.contains_height(height))
+    }
+
+    pub fn has_withdrawn_block(&self, own: BlockResults) -> bool {
+        matches!(self, Self::Different { withdrawn_blocks, .. } if withdrawn_blocks.binary_search(&own).is_ok())
     }
 
     pub fn is_withdrawn(&self, height: u64) -> bool {
@@ -61,6 +71,19 @@ impl ResultProver {
         let mut absent_heights = HeightRanges::default();
         let withdrawn_heights =
             self.store.list_withdrawn_heights().compute_intersection(&heights.clone().into());
+        let mut withdrawn_blocks = Vec::new();
+        if !withdrawn_heights.is_empty() {
+            let stored = self
+                .store
+                .list_entries(heights.clone())?
+                .into_iter()
+                .map(|block| block.entry.to_block_results());
+            withdrawn_blocks.extend(stored.filter(|block| {
+                withdrawn_heights.contains_height(block.height) && !self.store.is_suspended(block.height)
+            }));
+            withdrawn_blocks.sort_unstable();
+            withdrawn_blocks.dedup_by_key(|block| block.height);
+        }
         for height in heights {
             let is_absent = withdrawn_heights.contains_height(height)
                 || (passed_heights.contains(&height)
@@ -68,6 +91,6 @@ impl ResultProver {
                     && self.log.read_summary(height)?.is_some());
             absent_heights.extend(is_absent.then_some(height..=height));
         }
-        Ok(StoredRoots::Different { blocks, absent_heights, withdrawn_heights })
+        Ok(StoredRoots::Different { blocks, absent_heights, withdrawn_heights, withdrawn_blocks })
     }
 }

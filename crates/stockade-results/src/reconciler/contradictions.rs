@@ -5,6 +5,7 @@
 //!   pruned it, or a quorum explicitly has no other root. Silence ends nothing, and `f` members neither start nor end one.
 //! - A follower suspends such a block instead, if it has copied the results. There a withdrawal counts like another root,
 //!   unless `f + 1` members still state the copied one.
+//! - At a member, a withdrawal of the same root counts so, if it has copied or restored the results.
 //! - Results that a quorum signs within [`SIGNING_DELAY`] cause no request.
 //! - A demanded comparison goes first, and asks every member. After its timeout no read waits for another one.
 //!
@@ -12,7 +13,7 @@
 //! unsigned, like those samples, so a contradicted member still states them, and both sides of a split find it.
 //! Memory: four sets of [`MAX_RANGES`] ranges, and one [`RootRound`].
 
-use std::{io, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeSet, io, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use stockade_types::{
@@ -80,6 +81,8 @@ fn suspend_copies(prover: &ResultProver, heights: &HeightRanges) -> io::Result<(
 
 struct Round {
     roots: RootRound,
+    /// Of the blocks whose results the own service has not computed.
+    copied_heights: BTreeSet<u64>,
     /// Whether its heights are the first ones of the contradiction.
     is_recheck: bool,
     is_demanded: bool,
@@ -97,17 +100,22 @@ impl Round {
         awaited.is_empty() || (is_agreed && !tallies.iter().any(may_be_retracted))
     }
 
-    /// Returns whether a follower must suspend the block if `further_count` more members withdraw it.
+    /// Returns whether the signers have retracted a copied block if `further_count` more members withdraw it.
     fn is_retracted(&self, tally: &Tally, further_count: usize) -> bool {
         let one_honest = self.roots.thresholds.one_honest;
-        self.roots.is_follower
+        let withdrawn_count =
+            if self.roots.is_follower { tally.withdrawn_count } else { tally.withdrawn_equal_count };
+        self.copied_heights.contains(&tally.own.height)
             && tally.equal_count < one_honest
-            && tally.withdrawn_count + tally.count_other_roots() + further_count >= one_honest
+            && withdrawn_count + tally.count_other_roots() + further_count >= one_honest
             && !is_bug_planted("follower_serves_withdrawn_results")
     }
 
     fn find_unsettled_height(&self) -> Option<u64> {
-        self.roots.tallies.iter().find(|tally| !self.roots.is_settled(tally)).map(|tally| tally.own.height)
+        let is_unsettled = |tally: &&Tally| {
+            !self.roots.is_settled(tally) || (!self.roots.is_follower && self.is_retracted(tally, 0))
+        };
+        self.roots.tallies.iter().find(is_unsettled).map(|tally| tally.own.height)
     }
 }
 
@@ -174,7 +182,16 @@ impl ContradictionCheck {
         let ended_round = self.round.take_if(is_complete);
         if let Some(round) = &ended_round {
             let retracted = round.roots.tallies.iter().filter(|tally| round.is_retracted(tally, 0));
-            suspend_copies(prover, &retracted.map(|tally| tally.own.height).collect())?;
+            let heights = HeightRanges::from_iter(retracted.map(|tally| tally.own.height));
+            if round.roots.is_follower {
+                suspend_copies(prover, &heights)?;
+            } else if let Some((first_height, last_height)) =
+                heights.get_first_height().zip(heights.get_last_height())
+            {
+                let found = Contradiction { first_height, last_height, refuted_height: None };
+                self.contradiction =
+                    Some(self.contradiction.map_or(found, |known| known.compute_union(found)));
+            }
         }
         if let Some(round) = ended_round.as_ref().filter(|round| round.is_demanded) {
             let heights = if round.is_decided() { round.roots.heights.clone() } else { 1..=u64::MAX };
@@ -228,6 +245,16 @@ impl ContradictionCheck {
         stored.retain(|block| prover.get_signer().is_some() || block.segment.is_inserted());
         let blocks = prover.select_uncertified_blocks(&stored, SignerGoal::Quorum)?;
         let roots = RootRound::new(prover, (heights, &known_blocks), &blocks, peers, context.now);
-        Ok(Some(Round { roots, is_recheck: rechecked.is_some(), is_demanded: demanded_height.is_some() }))
+        let copied_heights = stored
+            .iter()
+            .filter(|block| block.segment.is_inserted())
+            .map(|block| block.entry.get_height())
+            .collect();
+        Ok(Some(Round {
+            roots,
+            copied_heights,
+            is_recheck: rechecked.is_some(),
+            is_demanded: demanded_height.is_some(),
+        }))
     }
 }

@@ -22,6 +22,8 @@ pub(super) struct Tally {
     pub absent_count: usize,
     /// The part of `absent_count` that has withdrawn or suspended the block's results.
     pub withdrawn_count: usize,
+    /// The part of that which has withdrawn the own root for good.
+    pub withdrawn_equal_count: usize,
     pub other_root_counts: BTreeMap<Digest, usize>,
 }
 
@@ -57,6 +59,7 @@ impl RootRound {
             equal_count: 0,
             absent_count: 0,
             withdrawn_count: 0,
+            withdrawn_equal_count: 0,
             other_root_counts: BTreeMap::new(),
         };
         Self {
@@ -97,6 +100,7 @@ impl RootRound {
                 _ if stated.is_absent(tally.own.height) => {
                     tally.absent_count += 1;
                     tally.withdrawn_count += usize::from(stated.is_withdrawn(tally.own.height));
+                    tally.withdrawn_equal_count += usize::from(stated.has_withdrawn_block(tally.own));
                 }
                 _ => {}
             }

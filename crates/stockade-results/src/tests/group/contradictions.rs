@@ -278,3 +278,46 @@ fn trusted_copy_withdraws_no_result_that_an_earlier_restore_has_added() {
     target.reopen_store();
     assert!(!target.store.is_withdrawn(WRONG_HEIGHT));
 }
+
+/// Only `f` members state the right result, so their roots alone contradict nothing.
+#[test]
+fn member_that_restores_a_result_finds_that_its_signers_have_withdrawn_it() {
+    for (source_index, expected) in [(4, create_contradiction(false)), (1, None)] {
+        let mut group = Group::new(|index, height| Some(u8::from(index > 3 && height == WRONG_HEIGHT)));
+        group.run_for(10);
+        group.members[0] = group.create_member(0, |_| None);
+        let [source, target] = [source_index, 0].map(|index| group.members[index].replica.directory.path());
+        copy_proven_results(source, target, group.get_target_log(&(1..=BLOCK_COUNT).into())).unwrap();
+        for member in &group.members[4..] {
+            member.replica.store.withdraw_heights(&(WRONG_HEIGHT..=WRONG_HEIGHT).into()).unwrap();
+        }
+        group.restart_members();
+        group.members[3].behavior = Behavior::Silent;
+        for _ in 0..3 {
+            group.run_for(20);
+            assert_eq!(get_contradiction(&group, 0), expected, "source_index={source_index}");
+        }
+        group.members[0].replica.store.withdraw_heights(&(WRONG_HEIGHT..=WRONG_HEIGHT).into()).unwrap();
+        group.run_for(10);
+        assert_eq!(get_contradiction(&group, 0), None);
+    }
+}
+
+#[test]
+fn restore_reports_the_proofs_of_a_damaged_file_as_lost() {
+    let (mut group, target) = (Group::new(|_, _| Some(0)), Replica::new());
+    group.run_for(10);
+    let source = group.members[0].replica.directory.path();
+    let paths =
+        std::fs::read_dir(source.join(crate::RESULT_DIRECTORY)).unwrap().map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == "certificates"))
+        .for_each(|path| std::fs::write(path, [1; 64]).unwrap());
+    let report =
+        copy_proven_results(source, target.directory.path(), group.get_target_log(&(1..=BLOCK_COUNT).into()))
+            .unwrap();
+    assert!(
+        report.omissions.unproven_indexes.is_empty() && !report.loss.proof_indexes.is_empty(),
+        "{report:?}"
+    );
+}
