@@ -53,6 +53,13 @@ impl Client {
         self.group.id
     }
 
+    /// Uses `tls` for every later call of a client that was created with TLS. Calls in progress keep their connections.
+    pub fn replace_tls(&self, tls: crate::ClientTlsConfig) {
+        if let Some(current) = &mut *crate::mutex::lock(&self.group.tls) {
+            *current = tls.into();
+        }
+    }
+
     /// Returns the epochs verified so far.
     pub fn get_epochs(&self) -> EpochChain {
         self.group.get_epochs().as_ref().clone()

@@ -72,6 +72,8 @@ impl Connection {
 #[derive(Default)]
 pub(crate) struct Connections {
     by_replica: Mutex<BTreeMap<ReplicaId, Arc<Connection>>>,
+    /// The settings of the channels in `by_replica`.
+    tls: Mutex<Option<Arc<ClientTlsConfig>>>,
     arrivals: Arc<Mutex<Arrivals>>,
     /// Notified when a submission stream has found every connection silent.
     pub total_silence: watch::Sender<()>,
@@ -82,16 +84,20 @@ impl Connections {
         &self,
         group_id: Digest,
         (replica, address): (ReplicaId, &str),
-        tls: Option<&ClientTlsConfig>,
+        tls: Option<&Arc<ClientTlsConfig>>,
     ) -> Result<Arc<Connection>, Error> {
         let mut by_replica = lock(&self.by_replica);
+        let previous_tls = std::mem::replace(&mut *lock(&self.tls), tls.cloned());
+        if previous_tls.as_ref().map(Arc::as_ptr) != tls.map(Arc::as_ptr) {
+            by_replica.clear();
+        }
         if let Some(connection) = by_replica.get(&replica).filter(|connection| connection.address == address)
         {
             return Ok(connection.clone());
         }
         let activity = Arc::new(ChannelActivity::new(self.arrivals.clone()));
         let header = GroupHeader(group_id.to_string().parse().expect("hex is a valid header value"));
-        let channel = create_channel(address, tls, activity.clone())?;
+        let channel = create_channel(address, tls.map(Arc::as_ref), activity.clone())?;
         let replication_stub = ReplicationClient::with_interceptor(channel.clone(), header.clone());
         let connection =
             Arc::new(Connection { address: address.into(), channel, header, replication_stub, activity });

@@ -42,6 +42,8 @@ pub(crate) fn get_local_time() -> LocalTime {
 
 pub(crate) struct Group {
     pub config: ClientConfig,
+    /// Starts as `config.tls`, and is shared with the siblings.
+    pub tls: Arc<Mutex<Option<Arc<crate::ClientTlsConfig>>>>,
     pub id: Digest,
     epochs: Arc<Mutex<Arc<EpochChain>>>,
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
@@ -67,6 +69,7 @@ impl Group {
     pub fn new(epochs: EpochChain, config: ClientConfig) -> Self {
         let id = epochs.get_group_id();
         Self {
+            tls: Arc::new(Mutex::new(config.tls.clone().map(Arc::new))),
             config,
             id,
             epochs: Arc::new(Mutex::new(epochs.into())),
@@ -88,6 +91,7 @@ impl Group {
     pub fn create_sibling(&self) -> Self {
         Self {
             config: self.config.clone(),
+            tls: self.tls.clone(),
             id: self.id,
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
@@ -197,12 +201,11 @@ impl Group {
     pub fn get_connection(&self, replica: ReplicaId) -> Result<Arc<Connection>, ReplicaFailure> {
         let membership = self.get_membership();
         let address = self.get_address(&membership, replica)?;
-        self.connections.get_connection(self.id, (replica, address), self.config.tls.as_ref()).map_err(
-            |error| {
-                let detail = format!("api_address {address:?} is not usable: {error:?}");
-                ReplicaFailure::new(replica, FailureKind::Connection, detail)
-            },
-        )
+        let tls = lock(&self.tls).clone();
+        self.connections.get_connection(self.id, (replica, address), tls.as_ref()).map_err(|error| {
+            let detail = format!("api_address {address:?} is not usable: {error:?}");
+            ReplicaFailure::new(replica, FailureKind::Connection, detail)
+        })
     }
 
     /// Makes one call to `replica`, within `request_timeout`. The answer must have a proof, or establish nothing.

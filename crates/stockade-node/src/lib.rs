@@ -85,7 +85,9 @@ mod setup;
 mod status_log;
 
 pub use admin::{AdminRequest, call_admin_socket};
-pub use api::{ApiConfig, ClientLoad, ClientPolicy, HeaviestClients, ServeError, TlsConfig};
+pub use api::{
+    ApiConfig, ClientLoad, ClientPolicy, HeaviestClients, ServeError, TlsConfig, UpstreamTlsConfig,
+};
 pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
 pub use drain_report::{BlockHolding, DrainReport, HeldHistory};
 pub use error::{ABANDONED_FILE, NodeError};

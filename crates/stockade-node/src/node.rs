@@ -96,7 +96,9 @@ fn run_replica<P: Protocol>(
     let notifier = Notifier { sender, waker: Arc::default(), latencies: StageLatencies::default() };
     let started_node = Arc::new(OnceLock::new());
     let runtime = start_runtime(config, notifier.clone(), started_node.clone())?;
-    let tls = start_tls_reloader(&runtime, config.api.tls.clone())?;
+    let tls_config = config.api.tls.clone();
+    let tls =
+        start_tls_reloader(&runtime, move || tls_config.as_ref().map(TlsConfig::load_context).transpose())?;
     let has_service = service.is_some() || config.service.socket_path.is_some();
     let Storage { recovered, mut replay, writer, reader } =
         open_storage(config, key.get_public_key(), &mut epochs, has_service, &notifier)?;
@@ -329,27 +331,29 @@ pub(crate) fn start_runtime(
     Ok(runtime)
 }
 
-/// Loads the TLS files, and loads them again on each SIGHUP. Files that are not usable then leave the previous ones
-/// in effect.
+/// Calls `load_context`, and calls it again on each SIGHUP. Files that are not usable then leave the previous ones
+/// in effect. It returns `None` if the API has no TLS.
 pub(crate) fn start_tls_reloader(
     runtime: &tokio::runtime::Runtime,
-    config: Option<TlsConfig>,
+    load_context: impl Fn() -> Result<Option<TlsContext>, crate::ServeError> + Send + 'static,
 ) -> Result<Option<watch::Receiver<Arc<TlsContext>>>, NodeError> {
     let _context = runtime.enter();
     // The handler stays installed after the stream is dropped, so SIGHUP never stops a replica.
     let mut signals = signal(SignalKind::hangup())?;
-    let Some(config) = config else { return Ok(None) };
-    let (sender, receiver) = watch::channel(Arc::new(config.load_context().map_err(ConfigError::Api)?));
+    let sender = load_context().map_err(ConfigError::Api)?.map(Arc::new).map(watch::Sender::new);
+    let receiver = sender.as_ref().map(watch::Sender::subscribe);
     runtime.spawn(async move {
         while signals.recv().await.is_some() {
-            match config.load_context() {
+            match load_context() {
                 Ok(context) => {
-                    sender.send_replace(context.into());
+                    if let Some((sender, context)) = sender.as_ref().zip(context) {
+                        sender.send_replace(context.into());
+                    }
                     tracing::info!("reloaded the TLS files");
                 }
                 Err(error) => tracing::error!(%error, "keeping the previous TLS files"),
             }
         }
     });
-    Ok(Some(receiver))
+    Ok(receiver)
 }

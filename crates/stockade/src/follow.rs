@@ -2,10 +2,11 @@
 
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
-use stockade_node::{FollowerConfig, FollowerSettings, run_follower};
+use anyhow::ensure;
+use stockade_node::{FollowerConfig, FollowerSettings, UpstreamTlsConfig, run_follower};
 
 use crate::{
-    client::{ClientOptions, parse_api_url},
+    client::{ClientOptions, TlsOptions, parse_api_url},
     run::ProcessOptions,
 };
 
@@ -34,7 +35,14 @@ pub struct FollowArguments {
 }
 
 pub fn run_follow(arguments: FollowArguments) -> anyhow::Result<ExitCode> {
-    let upstream_tls = arguments.client.tls.to_client_config()?.tls;
+    let TlsOptions { tls_ca_file, tls_certificate_file, tls_key_file } = arguments.client.tls;
+    ensure!(
+        tls_certificate_file.is_some() == tls_key_file.is_some(),
+        "--tls-certificate-file and --tls-key-file must be set together"
+    );
+    let identity_files = tls_certificate_file.zip(tls_key_file);
+    ensure!(identity_files.is_none() || tls_ca_file.is_some(), "--tls-certificate-file needs --tls-ca-file");
+    let upstream_tls = tls_ca_file.map(|ca_file| UpstreamTlsConfig { ca_file, identity_files });
     let parse_upstream = |url: &String| parse_api_url("--upstream", url, upstream_tls.is_some());
     let config = FollowerConfig {
         group_file: arguments.client.group.group,

@@ -19,6 +19,8 @@ mod server;
 mod tests;
 
 pub(crate) use limits::TlsContext;
-pub use limits::{ApiConfig, ClientLoad, ClientPolicy, HeaviestClients, ServeError, TlsConfig};
+pub use limits::{
+    ApiConfig, ClientLoad, ClientPolicy, HeaviestClients, ServeError, TlsConfig, UpstreamTlsConfig,
+};
 pub(crate) use operations::ApiResources;
 pub(crate) use server::{MAX_REFUSED_CONNECTIONS, serve_api};

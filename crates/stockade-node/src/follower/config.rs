@@ -9,12 +9,12 @@ use std::{
 };
 
 use serde::Deserialize;
-use stockade_client::ClientTlsConfig;
 use stockade_storage::StorageConfig;
 use stockade_types::{Digest, MAX_TOML_FILE_BYTES, PublicKey, ReplicaId, parse_toml, read_text_file};
 
 use crate::{
-    ApiConfig, ConfigError, NodeConfig, ServiceConfig, SnapshotConfig, config::MAX_UPSTREAMS, merge_tables,
+    ApiConfig, ConfigError, NodeConfig, ServiceConfig, SnapshotConfig, UpstreamTlsConfig,
+    config::MAX_UPSTREAMS, merge_tables,
 };
 
 /// Binds a data directory to followers. It is neither a member's key, nor the zeros of a backup.
@@ -100,8 +100,8 @@ pub struct FollowerConfig {
     pub api_listen_address: SocketAddr,
     /// The `host:port` of each follower or member that is preferred as the source of blocks, in order.
     pub upstreams: Vec<String>,
-    /// For the calls to the upstreams and the members.
-    pub upstream_tls: Option<ClientTlsConfig>,
+    /// For the calls to the upstreams and the members. SIGHUP reloads the files.
+    pub upstream_tls: Option<UpstreamTlsConfig>,
     pub settings: FollowerSettings,
 }
 

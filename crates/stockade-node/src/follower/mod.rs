@@ -25,6 +25,7 @@ mod pruning_race;
 mod results;
 mod snapshots;
 mod stream_proofs;
+mod tls;
 mod upstream;
 
 use std::{
@@ -93,7 +94,8 @@ fn start_and_follow(
     let (sender, notifications) = mpsc::channel();
     let notifier = Notifier { sender, waker: Arc::default(), latencies: StageLatencies::default() };
     let api_runtime = start_runtime(&config, notifier.clone(), Arc::default())?;
-    let tls = start_tls_reloader(&api_runtime, config.api.tls.clone())?;
+    let (load_context, upstream_tls) = tls::create_tls_loader(follower_config);
+    let tls = start_tls_reloader(&api_runtime, load_context)?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     config.api.max_connections =
@@ -116,7 +118,7 @@ fn start_and_follow(
     node_status.health.follower = Some(FollowerStatus::default());
     let (node, events, api) =
         create_handles(node_status, None, get_max_event_bytes(&epochs.get_newest().epoch.parameters));
-    let (upstream_runtime, client) = start_client(follower_config, epochs)?;
+    let (upstream_runtime, client) = start_client(follower_config, epochs, upstream_tls)?;
     let (upstream, inputs) =
         Upstream::new(client, follower_config, clock, reader.clone(), &service, &notifier);
     let resources = ApiResources {
@@ -156,7 +158,11 @@ fn read_recovered_epochs(data_directory: &Path, file_epochs: &EpochChain) -> Opt
 }
 
 /// The client has its own threads, so that neither it nor the API delays the other.
-fn start_client(config: &FollowerConfig, epochs: EpochChain) -> Result<(Runtime, Client), NodeError> {
+fn start_client(
+    config: &FollowerConfig,
+    epochs: EpochChain,
+    mut tls: tls::UpstreamTlsReceiver,
+) -> Result<(Runtime, Client), NodeError> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(UPSTREAM_THREAD_COUNT)
         .thread_name("upstream")
@@ -164,10 +170,11 @@ fn start_client(config: &FollowerConfig, epochs: EpochChain) -> Result<(Runtime,
         .build()?;
     let client_config = ClientConfig {
         followers: config.upstreams.clone(),
-        tls: config.upstream_tls.clone(),
+        tls: tls.borrow_and_update().clone(),
         ..Default::default()
     };
     let client = runtime.block_on(async { Client::new(epochs, client_config) });
+    runtime.spawn(tls::forward_reloads(tls, client.clone()));
     Ok((runtime, client))
 }
 

@@ -5,12 +5,13 @@
 
 use std::{
     fs,
-    net::Ipv6Addr,
+    net::{Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
 use anyhow::{Context, ensure};
+use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use stockade_client::Client;
 use stockade_node::{ApiConfig, NodeConfig, TlsConfig, initialize_data_directory, read_key_file};
@@ -21,13 +22,13 @@ use super::{
     certificates::{ROLES, get_authority_path, get_certificate_path, get_denied_keys_path, read_pem},
     changes::list_changes,
     followers::get_instance_name,
-    manifest::{Follower, Instance, Manifest},
+    manifest::{Follower, Instance, Manifest, get_group_name},
     state_directory::{StateDirectory, UNUSED_KEY_MARKER, format_unused_key_marker},
     tls_files::{DENIED_KEYS_FILE, TLS_DIRECTORY, TLS_KEY_FILE, TlsMode, create_tls_options},
-    units::{TARGET_NAME, create_host_units, create_instance_units, list_unit_names},
+    units::{TARGET_NAME, create_host_units, create_instance_units, get_drop_in_path, list_unit_names},
 };
 use crate::{
-    client::TlsOptions,
+    client::{MAX_CONCURRENT_GROUPS, TlsOptions},
     files::update_file,
     group_update::format_group_file,
     member::{confirm_changes, find_learner},
@@ -75,10 +76,10 @@ impl Installer<'_> {
         let certificates = ["server", "client"]
             .map(|usage| (get_certificate_path(manifest, host_name, usage), format!("{usage}.pem")));
         let read_file = |(source, name): &(PathBuf, String)| Ok((directory.join(name), read_pem(source)?));
-        let denied_keys = (get_denied_keys_path(manifest), DENIED_KEYS_FILE.to_owned());
-        let files: anyhow::Result<Vec<_>> =
-            certificates.iter().chain(&authorities).chain([&denied_keys]).map(read_file).collect();
-        let files = files.context("`stockade fleet create` issues the certificates")?;
+        let files: anyhow::Result<Vec<_>> = certificates.iter().chain(&authorities).map(read_file).collect();
+        let mut files = files.context("`stockade fleet create` issues the certificates")?;
+        let denied_keys = TlsConfig::read_denied_keys_file(&get_denied_keys_path(manifest))?;
+        files.push((directory.join(DENIED_KEYS_FILE), denied_keys));
         // All replicas of the host need these files to start, so none is replaced unless all of them load.
         for (source, _) in &certificates {
             let [_, client_ca_file, read_client_ca_file, monitor_client_ca_file] =
@@ -90,7 +91,7 @@ impl Installer<'_> {
                 client_ca_file,
                 read_client_ca_file,
                 monitor_client_ca_file,
-                denied_client_keys_file: Some(denied_keys.0.clone()),
+                denied_client_keys_file: None,
             };
             ApiConfig { tls: Some(tls), ..ApiConfig::default() }.check_tls_files().with_context(|| {
                 format!("the certificates of --host {host_name} do not fit this host; run `stockade fleet keygen` and `create`")
@@ -103,6 +104,24 @@ impl Installer<'_> {
             create_tls_options(manifest.tls, Path::new(TLS_DIRECTORY));
         let profile = Profile { group: None, tls_ca_file, tls_certificate_file, tls_key_file };
         self.state.update_file(&self.state.path.join("profile.toml"), &toml::to_string(&profile)?).map(drop)
+    }
+
+    /// Returns whether the installed instance `name`, which the manifest does not list, is still a member of a group
+    /// of the manifest. Its quorum may need it until the change takes effect.
+    async fn is_departing_member(&self, name: &str) -> anyhow::Result<bool> {
+        let Some((group_name, group)) = self.manifest.groups.get_key_value(get_group_name(name)) else {
+            return Ok(false);
+        };
+        let instance = Instance { name: name.into(), host_name: "", group_name, group };
+        let config = NodeConfig::read_from(&self.state.get_instance_path(&instance).join("config.toml"))?;
+        let public_key = read_key_file(&config.key_file)?.get_public_key();
+        let epochs = self.read_epochs(&instance, &config.group_file)?;
+        let has_key = |epochs: &EpochChain| {
+            epochs.get_newest().epoch.members.iter().any(|member| member.public_key == public_key)
+        };
+        // A removed replica does not store the epoch that lacks it.
+        Ok(has_key(&epochs)
+            && has_key(&Client::new(epochs, self.tls.to_client_config()?).refresh_epochs().await?))
     }
 
     /// Returns the chain of the instance's group file if it has a later recovery than the fleet's, or else the longer
@@ -259,7 +278,18 @@ impl Installer<'_> {
         name: &str,
         follower: &Follower,
     ) -> anyhow::Result<(Vec<String>, &'static str)> {
-        let units = follower.create_unit_settings(self.manifest, &self.tls)?;
+        let mut listen_address = follower.get_listen_address(self.manifest)?;
+        let ipv6_address = SocketAddr::from((Ipv6Addr::UNSPECIFIED, listen_address.port()));
+        // As for a member, a failed lookup keeps the address family of the installed file.
+        let unit = fs::read_to_string(self.unit_directory.join(get_drop_in_path(&get_instance_name(name))));
+        let was_ipv6 = unit.is_ok_and(|unit| unit.contains(&ipv6_address.to_string()));
+        if self.manifest.get_host(&follower.host)?.listen_ip.is_none()
+            && listen_address.ip().is_unspecified()
+            && is_ipv6_only(&follower.format_address(self.manifest)?).unwrap_or(was_ipv6)
+        {
+            listen_address = ipv6_address;
+        }
+        let units = follower.create_unit_settings(self.manifest, listen_address, &self.tls)?;
         let instance = follower.to_instance(name, &units);
         let entries = self.manifest.read_host_file(&follower.host)?.instances;
         if let Some((member, _)) = entries.iter().find(|(_, entry)| entry.port == follower.port.get()) {
@@ -315,7 +345,11 @@ pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
     let tls = state.select_tls_options(manifest.tls, arguments.tls);
     let installer = Installer { manifest, state, tls, unit_directory: &arguments.unit_directory };
     let followers = Vec::from_iter(manifest.list_followers(host_name));
-    if manifest.tls != TlsMode::Manual && !(instances.is_empty() && followers.is_empty()) {
+    // An instance that the manifest no longer lists may still serve clients, so it needs the denied keys too.
+    let has_instances = !(instances.is_empty()
+        && followers.is_empty()
+        && installer.state.list_installed_instances()?.is_empty());
+    if manifest.tls != TlsMode::Manual && has_instances {
         installer.install_certificates(host_name)?;
     }
     let (mut results, mut lines, mut errors) = (Vec::<Value>::new(), Vec::new(), Vec::new());
@@ -351,8 +385,24 @@ pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
         names.push(name);
     }
     // An instance that failed now keeps its earlier configuration, and must still start after a reboot.
-    names.retain(|name| installer.state.path.join(name).join("config.toml").exists());
-    for (name, text) in create_host_units(&Vec::from_iter(names.iter().map(String::as_str))) {
+    let (mut enabled_names, unlisted_names): (Vec<_>, Vec<_>) =
+        installer.state.list_installed_instances()?.into_iter().partition(|name| names.contains(name));
+    let check_instance = async |name: String| (installer.is_departing_member(&name).await, name);
+    let mut checks = stream::iter(unlisted_names).map(check_instance).buffered(MAX_CONCURRENT_GROUPS);
+    while let Some((is_member, name)) = checks.next().await {
+        match is_member {
+            Ok(false) => {
+                lines.push(format!("{name}: no longer in the manifest; stop its unit"));
+                continue;
+            }
+            Ok(true) => lines.push(format!("{name}: still a member; repeat this command once it has left")),
+            Err(error) => {
+                lines.push(format!("{name}: stays enabled, since it may still be a member: {error:#}"))
+            }
+        }
+        enabled_names.push(name);
+    }
+    for (name, text) in create_host_units(&Vec::from_iter(enabled_names.iter().map(String::as_str))) {
         update_file(&arguments.unit_directory.join(name), &text)?;
     }
     lines.push(format!(

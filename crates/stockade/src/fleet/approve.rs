@@ -9,7 +9,12 @@ use stockade_node::{NodeConfig, read_key_file};
 use stockade_types::{Change, GroupFile};
 use tokio::{sync::Semaphore, task::JoinSet};
 
-use super::{HostOptions, changes::list_changes, manifest::Manifest, state_directory::StateDirectory};
+use super::{
+    HostOptions,
+    changes::list_changes,
+    manifest::{Manifest, get_group_name},
+    state_directory::StateDirectory,
+};
 use crate::{
     client::{MAX_CONCURRENT_GROUPS, TlsOptions},
     member::{ApprovalOptions, Preview, Signer},
@@ -44,12 +49,6 @@ struct Approver {
 
 fn create_outcome(state: &str, text: &str) -> Preview {
     Preview { json: json!({"state": state}), text: text.into() }
-}
-
-/// Removes the suffix that a second member on one host has.
-fn get_group_name(instance_name: &str) -> &str {
-    let (group_name, suffix) = instance_name.rsplit_once('.').unwrap_or_default();
-    if suffix.parse::<u8>().is_ok() { group_name } else { instance_name }
 }
 
 /// Returns whether the entry replica lists a proposal that could still add a host to a group that matches the manifest.
@@ -115,15 +114,13 @@ pub async fn run_approve(arguments: ApproveArguments) -> anyhow::Result<()> {
     let listed_names: BTreeSet<_> =
         approver.manifest.list_instances(host_name)?.into_iter().map(|instance| instance.name).collect();
     let mut names = listed_names.clone();
-    for entry in state.path.read_dir()? {
-        names.extend(entry?.file_name().into_string());
-    }
+    names.extend(state.list_installed_instances()?);
     for name in names {
         let (approver, config_path) = (approver.clone(), state.path.join(&name).join("config.toml"));
         let (group_name, is_listed) = (get_group_name(&name).to_owned(), listed_names.contains(&name));
         if is_listed {
             tasks.spawn(async move { (name, approver.approve_manifest(&group_name, &config_path).await) });
-        } else if approver.manifest.groups.contains_key(&group_name) && config_path.exists() {
+        } else if approver.manifest.groups.contains_key(&group_name) {
             tasks.spawn(async move { (name, approver.approve_departure(&group_name, &config_path).await) });
         }
     }

@@ -15,7 +15,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SerialNumber, SignatureAlgorithm,
 };
 use serde_json::json;
-use stockade_node::{create_file, generate_seed};
+use stockade_node::{TlsConfig, create_file, generate_seed};
 use stockade_types::read_text_file;
 use time::{Duration, OffsetDateTime};
 
@@ -56,6 +56,26 @@ pub fn read_pem(path: &Path) -> anyhow::Result<String> {
     Ok(text.trim_start_matches('\u{feff}').into())
 }
 
+/// The fields that identify a certificate. Text around its PEM block is no part of them.
+#[derive(PartialEq)]
+struct CertificateIdentity {
+    subject: String,
+    issuer: String,
+    public_key: Vec<u8>,
+}
+
+fn read_certificate_identity(path: &Path) -> anyhow::Result<CertificateIdentity> {
+    let text = Vec::from_iter(read_pem(path)?.lines().map(|line| line.trim().to_owned())).join("\n");
+    let describe_failure = || format!("{} is not a PEM certificate", path.display());
+    let (_, pem) = x509_parser::pem::parse_x509_pem(text.as_bytes()).ok().with_context(describe_failure)?;
+    let certificate = pem.parse_x509().ok().with_context(describe_failure)?;
+    Ok(CertificateIdentity {
+        subject: certificate.subject().to_string(),
+        issuer: certificate.issuer().to_string(),
+        public_key: certificate.public_key().subject_public_key.data.to_vec(),
+    })
+}
+
 pub fn read_or_generate_key(path: &Path) -> anyhow::Result<KeyPair> {
     if !path.exists() {
         create_file(path, 0o600, &KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?.serialize_pem())?;
@@ -90,10 +110,20 @@ pub fn get_denied_keys_path(manifest: &Manifest) -> PathBuf {
     manifest.directory.join("certificates").join(DENIED_KEYS_FILE)
 }
 
-/// Adds the key of each host that has a file in `hosts/` and has left the manifest, and removes those of its hosts.
+fn format_public_key(key: Vec<u8>) -> String {
+    let encoded = BASE64_STANDARD.encode(HostPublicKey(key).subject_public_key_info());
+    let (first_line, second_line) = encoded.split_at(encoded.len().min(64));
+    format!("-----BEGIN PUBLIC KEY-----\n{first_line}\n{second_line}\n-----END PUBLIC KEY-----\n")
+}
+
+/// Adds the key of each host that has a file in `hosts/` and has left the manifest, and the former key of each rebuilt
+/// host, and removes the keys of the manifest's hosts. Call it before the certificates with former keys are replaced.
 fn update_denied_keys(manifest: &Manifest) -> anyhow::Result<()> {
     let path = get_denied_keys_path(manifest);
-    let mut text = if path.try_exists()? { read_pem(&path)?.replace('\r', "") } else { String::new() };
+    let mut text = match path.try_exists()? {
+        true => TlsConfig::read_denied_keys_file(&path)?.replace('\r', ""),
+        false => String::new(),
+    };
     let mut blocks = BTreeMap::new();
     for entry in manifest.directory.join("hosts").read_dir()? {
         let Some(name) =
@@ -101,11 +131,10 @@ fn update_denied_keys(manifest: &Manifest) -> anyhow::Result<()> {
         else {
             continue;
         };
-        let encoded = BASE64_STANDARD
-            .encode(HostPublicKey(manifest.read_host_file(&name)?.tls_public_key).subject_public_key_info());
-        let (first_line, second_line) = encoded.split_at(encoded.len().min(64));
-        let block =
-            format!("-----BEGIN PUBLIC KEY-----\n{first_line}\n{second_line}\n-----END PUBLIC KEY-----\n");
+        if let Ok(certificate) = read_certificate_identity(&get_certificate_path(manifest, &name, "client")) {
+            blocks.entry(format_public_key(certificate.public_key)).or_insert(true);
+        }
+        let block = format_public_key(manifest.read_host_file(&name)?.tls_public_key);
         // A renamed host has its key in two files.
         *blocks.entry(block).or_insert(true) &= !manifest.hosts.contains_key(&name);
     }
@@ -129,10 +158,10 @@ impl Authority {
             (directory.join(format!("{role}.key")), directory.join(format!("{role}.pem")));
         let published_path = get_authority_path(manifest, role);
         if published_path.exists() {
-            let published = read_pem(&published_path)?;
+            let published = read_certificate_identity(&published_path)?;
             ensure!(
                 key_path.exists()
-                    && read_pem(&certificate_path).is_ok_and(|own| own.lines().eq(published.lines())),
+                    && read_certificate_identity(&certificate_path).is_ok_and(|own| own == published),
                 "--authority-directory {} does not hold the authority of {}",
                 directory.display(),
                 published_path.display()
@@ -146,7 +175,9 @@ impl Authority {
         if !certificate_path.exists() {
             create_file(&certificate_path, 0o644, &parameters.self_signed(&key)?.pem())?;
         }
-        update_file(&published_path, &read_pem(&certificate_path)?)?;
+        if !published_path.exists() {
+            update_file(&published_path, &read_pem(&certificate_path)?)?;
+        }
         Ok(Self(Issuer::new(parameters, key)))
     }
 
@@ -177,9 +208,14 @@ pub fn issue_host_certificates(
 ) -> anyhow::Result<()> {
     let [server, write, read, monitor] = ROLES.map(|role| Authority::open(manifest, directory, role));
     let (server, write, ..) = (server?, write?, read?, monitor?);
-    for &name in host_names {
+    let read_key = |name: &&str| {
         let key = HostPublicKey(manifest.read_host_file(name)?.tls_public_key);
         ensure!(key.0.len() == P256_POINT_BYTES, "tls_public_key in hosts/{name}.toml is not a P-256 point");
+        Ok(key)
+    };
+    let keys = host_names.iter().map(read_key).collect::<anyhow::Result<Vec<_>>>()?;
+    update_denied_keys(manifest)?;
+    for (&name, key) in host_names.iter().zip(keys) {
         let certificate = server.issue_certificate(name, Some(&manifest.get_host(name)?.address), &key)?;
         update_file(&get_certificate_path(manifest, name, "server"), &certificate)?;
         update_file(
@@ -187,10 +223,12 @@ pub fn issue_host_certificates(
             &write.issue_certificate(name, None, &key)?,
         )?;
     }
-    update_denied_keys(manifest)
+    Ok(())
 }
 
 /// Write a client's key, certificate and profile
+///
+/// Repeat it with the same arguments to renew the certificate, which keeps the key.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   stockade fleet issue-client --manifest fleet/fleet.toml --authority-directory private \\
@@ -226,9 +264,15 @@ pub fn run_issue_client(arguments: IssueClientArguments) -> anyhow::Result<()> {
     manifest.check_private_directory("--output-directory", output_directory)?;
     let server_authority =
         read_pem(&get_authority_path(&manifest, "server")).context("run `stockade fleet create` first")?;
-    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-    let certificate = Authority::open(&manifest, &arguments.authority_directory, role)?
-        .issue_certificate(name, None, &key)?;
+    let authority = Authority::open(&manifest, &arguments.authority_directory, role)?;
+    let _lock = lock_output_directory(output_directory, 0o700)?;
+    let [key_path, certificate_path] = ["client.key", "client.pem"].map(|name| output_directory.join(name));
+    let is_renewal = key_path.exists() && certificate_path.exists();
+    let key = match is_renewal {
+        true => read_or_generate_key(&key_path)?,
+        false => KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?,
+    };
+    let certificate = authority.issue_certificate(name, None, &key)?;
     let profile = Profile {
         group: None,
         tls_ca_file: Some("server-ca.pem".into()),
@@ -237,15 +281,30 @@ pub fn run_issue_client(arguments: IssueClientArguments) -> anyhow::Result<()> {
     };
     let files = [
         ("client.key", 0o600, key.serialize_pem()),
-        ("client.pem", 0o644, certificate),
+        ("client.pem", 0o644, certificate.clone()),
         ("server-ca.pem", 0o644, server_authority),
         ("profile.toml", 0o644, toml::to_string(&profile)?),
     ];
     let files = files.map(|(name, mode, text)| (output_directory.join(name), mode, text));
-    let _lock = lock_output_directory(output_directory, 0o700)?;
-    create_all_or_none(&files.each_ref().map(|file| file.0.clone()), || {
-        Ok(files.iter().try_for_each(|(path, mode, text)| create_file(path, *mode, text))?)
-    })?;
+    if is_renewal {
+        let expected = CertificateIdentity {
+            subject: format!("CN={name}"),
+            issuer: read_certificate_identity(&get_authority_path(&manifest, role))?.subject,
+            public_key: key.public_key_raw().into(),
+        };
+        ensure!(
+            read_certificate_identity(&certificate_path)? == expected
+                && read_certificate_identity(&output_directory.join("server-ca.pem"))?
+                    == read_certificate_identity(&get_authority_path(&manifest, "server"))?,
+            "{} already exists, and is not this fleet's {role} certificate of {name}",
+            certificate_path.display()
+        );
+        update_file(&certificate_path, &certificate)?;
+    } else {
+        create_all_or_none(&files.each_ref().map(|file| file.0.clone()), || {
+            Ok(files.iter().try_for_each(|(path, mode, text)| create_file(path, *mode, text))?)
+        })?;
+    }
     let profile_path = output_directory.join("profile.toml").display().to_string();
     arguments.format.print_result(
         &json!({"name": name, "role": role, "profile": profile_path}),

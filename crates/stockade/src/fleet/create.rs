@@ -2,7 +2,7 @@
 //!
 //! Invariant: an existing group file is never replaced, since a new one would define another group.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
@@ -10,8 +10,12 @@ use stockade_node::{GroupSpec, write_group_file};
 use stockade_types::{EpochChain, GroupFile, Parameters, ReplicaId};
 
 use super::{
-    ManifestOption, certificates::issue_host_certificates, changes::list_changes,
-    followers::write_follower_targets, manifest::Manifest, tls_files::TlsMode,
+    ManifestOption,
+    certificates::{get_certificate_path, issue_host_certificates},
+    changes::list_changes,
+    followers::write_follower_targets,
+    manifest::Manifest,
+    tls_files::TlsMode,
 };
 use crate::{
     files::update_file,
@@ -76,6 +80,23 @@ fn format_targets(name: &str, epochs: &EpochChain) -> String {
     format!("{:#}\n", targets.collect::<serde_json::Value>())
 }
 
+/// Empties the target files of the groups that have left the manifest. Their group files stay.
+fn clear_targets_of_removed_groups(manifest: &Manifest) -> anyhow::Result<()> {
+    for entry in manifest.directory.join("targets").read_dir()? {
+        let (path, file_name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+        let Some(name) = file_name.to_str().and_then(|name| name.strip_suffix(".json")) else { continue };
+        // Another file in that directory may be the operator's.
+        let has_group_label = |targets: serde_json::Value| targets[0]["labels"]["group"] == name;
+        if !manifest.groups.contains_key(name)
+            && serde_json::from_slice(&fs::read(&path)?).is_ok_and(has_group_label)
+        {
+            write_follower_targets(manifest, name)?;
+            update_file(&path, "[]\n")?;
+        }
+    }
+    Ok(())
+}
+
 pub fn run_create(arguments: CreateArguments) -> anyhow::Result<()> {
     let manifest = Manifest::read_from(&arguments.manifest.manifest)?;
     let plan_named_group =
@@ -87,11 +108,16 @@ pub fn run_create(arguments: CreateArguments) -> anyhow::Result<()> {
         .map(plan_named_group)
         .collect::<anyhow::Result<Vec<_>>>()?;
     let follower_hosts = manifest.followers.values().map(|follower| &follower.host);
+    // A departing host serves clients until its change takes effect.
+    let is_installed = |name: &&String| {
+        get_certificate_path(&manifest, name, "server").exists() && manifest.get_host_path(name).exists()
+    };
     let host_names: BTreeSet<_> = manifest
         .groups
         .values()
         .flat_map(|group| &group.hosts)
         .chain(follower_hosts)
+        .chain(manifest.hosts.keys().filter(is_installed))
         .map(String::as_str)
         .collect();
     match &arguments.authority_directory {
@@ -118,6 +144,7 @@ pub fn run_create(arguments: CreateArguments) -> anyhow::Result<()> {
         let counts = [thresholds.member_count, thresholds.max_faulty].map(|count| count.to_string());
         rows.push([&[name.to_string(), state.to_string()][..], &counts, &[group_id.to_string()]].concat());
     }
+    clear_targets_of_removed_groups(&manifest)?;
     let mut text = format_table(&["GROUP", "STATE", "MEMBERS", "TOLERATES", "FINGERPRINT"], rows.into_iter());
     text +=
         &format!("\nCopy {} to each host and run `stockade fleet apply` there", manifest.directory.display());

@@ -53,7 +53,11 @@ impl Follower {
         if let Some((other_name, _)) = others.find(|(_, other)| other.port == port) {
             anyhow::bail!("port {port} is also that of follower {other_name} on host {}", self.host);
         }
-        check_group(&self.create_unit_settings(manifest, &TlsOptions::default())?)?;
+        check_group(&self.create_unit_settings(
+            manifest,
+            self.get_listen_address(manifest)?,
+            &TlsOptions::default(),
+        )?)?;
         let config = FollowerConfig {
             group_file: Default::default(),
             data_directory: Default::default(),
@@ -65,11 +69,11 @@ impl Follower {
         config.to_node_config(Digest::ZERO).map(drop).context("settings")
     }
 
-    fn format_address(&self, manifest: &Manifest) -> anyhow::Result<String> {
+    pub fn format_address(&self, manifest: &Manifest) -> anyhow::Result<String> {
         Ok(manifest.get_host(&self.host)?.format_address(self.port.get()))
     }
 
-    fn get_listen_address(&self, manifest: &Manifest) -> anyhow::Result<SocketAddr> {
+    pub fn get_listen_address(&self, manifest: &Manifest) -> anyhow::Result<SocketAddr> {
         Ok((manifest.get_host(&self.host)?.get_listen_ip(), self.port.get()).into())
     }
 
@@ -90,10 +94,15 @@ impl Follower {
     }
 
     /// Returns the commands and limits of the follower's units. It calls its sources with `tls`.
-    pub fn create_unit_settings(&self, manifest: &Manifest, tls: &TlsOptions) -> anyhow::Result<Group> {
+    pub fn create_unit_settings(
+        &self,
+        manifest: &Manifest,
+        listen_address: SocketAddr,
+        tls: &TlsOptions,
+    ) -> anyhow::Result<Group> {
         let words = "stockade follow --log-json --config config.toml --group group.toml --data-directory data --listen";
         let mut command = Vec::from_iter(words.split(' ').map(String::from));
-        command.push(self.get_listen_address(manifest)?.to_string());
+        command.push(listen_address.to_string());
         for upstream in self.upstreams.iter().filter_map(|name| manifest.followers.get(name)) {
             command.extend(["--upstream".into(), upstream.format_address(manifest)?]);
         }

@@ -143,6 +143,12 @@ fn check_format_version(format_version: u16) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Removes the suffix that a second member on one host has.
+pub fn get_group_name(instance_name: &str) -> &str {
+    let (group_name, suffix) = instance_name.rsplit_once('.').unwrap_or_default();
+    if suffix.parse::<u8>().is_ok() { group_name } else { instance_name }
+}
+
 pub fn check_name(name: &str) -> anyhow::Result<()> {
     let is_allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || b"-_".contains(&byte);
     ensure!(

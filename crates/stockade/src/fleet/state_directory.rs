@@ -1,6 +1,7 @@
 //! A host's private files: one directory per replica, and the TLS files that they share.
 
 use std::{
+    collections::BTreeSet,
     fs,
     os::unix::fs::{DirBuilderExt, PermissionsExt, lchown},
     path::{Path, PathBuf},
@@ -83,6 +84,16 @@ impl StateDirectory {
 
     pub fn get_instance_path(&self, instance: &Instance) -> PathBuf {
         self.path.join(&instance.name)
+    }
+
+    /// Returns the names of the instances that have a configuration, whether or not the manifest lists them.
+    pub fn list_installed_instances(&self) -> anyhow::Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for entry in self.path.read_dir()? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.retain(|name| self.path.join(name).join("config.toml").exists());
+        Ok(names)
     }
 
     pub fn get_tls_path(&self) -> PathBuf {

@@ -44,6 +44,11 @@ pub fn list_unit_names(instance: &Instance) -> Vec<String> {
     service.into_iter().chain([format!("stockade@{}.service", instance.name)]).collect()
 }
 
+/// Returns the path below the unit directory of the file with an instance's command.
+pub fn get_drop_in_path(instance_name: &str) -> PathBuf {
+    format!("stockade@{instance_name}.service.d/fleet.conf").into()
+}
+
 fn get_service_unit_name(instance_name: &str) -> String {
     format!("stockade-service@{instance_name}.service")
 }
@@ -78,7 +83,7 @@ pub fn create_instance_units(
         "{HEADER}\n[Unit]\n{dependencies}\n[Service]\nStateDirectory=\nExecStart=\n{memory_limit}{}",
         format_execution(user, directory, command, &group.limits)?
     );
-    units.push((format!("stockade@{name}.service.d/fleet.conf").into(), text));
+    units.push((get_drop_in_path(name), text));
     Ok(units)
 }
 

@@ -592,6 +592,11 @@ fn leaving_hosts_approve_and_the_leader_order_is_kept() {
     assert_eq!(list_states(&fleet.run_on_host("approve", 3)), ["unchanged"; 3]);
     assert!(get_memory_bytes() > first_memory_bytes, "the group file is outdated, but the replica is not");
 
+    wait_until("the departed replicas are disabled", || {
+        fleet.apply_manifest(4);
+        !fleet.read_file("units/host4/stockade.target").contains("Wants=")
+    });
+
     let submit =
         "submit hello --timeout-s 5 --group fleet/groups/votes.toml --profile state/host4/profile.toml";
     fleet.stop_host(4);
@@ -651,7 +656,6 @@ fn mistakes_in_the_manifest_are_named() {
 }
 
 #[test]
-#[should_panic(expected = "the departing host lacks the denied key")]
 fn apply_installs_denied_keys_on_a_departing_host() {
     let fleet = Fleet::install();
     fleet.edit_manifest("\"host3\"]", "\"host4\"]");
@@ -668,7 +672,6 @@ fn apply_installs_denied_keys_on_a_departing_host() {
 }
 
 #[test]
-#[should_panic(expected = "the removed group is still a target")]
 fn group_that_leaves_the_manifest_is_no_prometheus_target() {
     let fleet = Fleet::install();
     fleet.edit_manifest("[groups.votes]", "");
@@ -678,7 +681,6 @@ fn group_that_leaves_the_manifest_is_no_prometheus_target() {
 }
 
 #[test]
-#[should_panic(expected = "does not hold the authority of")]
 fn create_accepts_an_authority_whose_file_ends_with_a_blank_line() {
     let fleet = Fleet::install();
     fs::write(fleet.get_path().join("private/server.pem"), fleet.read_file("private/server.pem") + "\n")
@@ -697,19 +699,88 @@ fn doctor_names_a_client_key_that_does_not_match_its_certificate() {
     assert_command_fails(fleet.get_path(), arguments, "host.key");
 }
 
-/// SIGHUP does not reload the certificate with which a follower calls its upstreams.
 #[test]
-#[should_panic(expected = "apply requests no restart of the follower")]
-fn apply_names_a_follower_whose_certificate_is_renewed() {
-    let fleet = Fleet::new();
-    let follower = "[followers.archive]\ngroup = 'orders'\nhost = 'host4'\nport = 7200\n[groups.votes]";
-    fleet.edit_manifest("[groups.votes]", follower);
-    (0..5).for_each(|host| _ = fleet.run_on_host("keygen", host));
-    let [(first_certificate, _), (second_certificate, states)] = [(); 2].map(|()| {
-        run_command(fleet.get_path(), CREATE);
-        let states = fleet.apply_manifest(4);
-        (fleet.read_file("state/host4/tls.d/client.pem"), states)
+fn departing_host_is_renewed_and_enabled_while_it_is_a_member() {
+    let fleet = Fleet::install();
+    let certificate = fleet.read_file("state/host3/tls.d/server.pem");
+    fleet.edit_manifest("\"host3\"]", "\"host4\"]");
+    fleet.edit_manifest("[groups.votes]", "");
+    fleet.run_on_host("keygen", 4);
+    run_command(fleet.get_path(), CREATE);
+    fleet.apply_manifest(3);
+    assert_ne!(fleet.read_file("state/host3/tls.d/server.pem"), certificate);
+    let target = fleet.read_file("units/host3/stockade.target");
+    assert!(target.contains("stockade@orders.service") && !target.contains("votes"), "{target}");
+}
+
+#[test]
+fn create_refuses_malformed_denied_keys_and_accepts_thousands() {
+    let fleet = Fleet::install();
+    let (path, denied_path) = (fleet.get_path(), fleet.get_path().join("fleet/certificates/denied-keys.pem"));
+    let certificate = fleet.read_file("state/host1/tls.d/client.pem");
+    fs::write(&denied_path, &certificate[..100]).unwrap();
+    assert_command_fails(path, CREATE, "denied-keys.pem");
+    let apply = format!("fleet apply {MANIFEST} --host host0 --unit-directory units/host0");
+    let output = create_command(path, &apply).output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("denied-keys.pem") && !error.contains("keygen"), "{error}");
+    fs::write(&denied_path, certificate.repeat(3_000)).unwrap();
+    run_command(path, CREATE);
+    fleet.apply_manifest(0);
+}
+
+#[test]
+fn former_key_of_a_rebuilt_host_is_denied() {
+    let fleet = Fleet::install();
+    let path = fleet.get_path();
+    fs::rename(path.join("state/host3"), path.join("lost")).unwrap();
+    fleet.run_on_host("keygen --replace-keys", 3);
+    (0..2).for_each(|_| _ = run_command(path, CREATE));
+    let former_key = rcgen::KeyPair::from_pem(&fleet.read_file("lost/tls.d/host.key")).unwrap();
+    assert_eq!(fleet.read_file("fleet/certificates/denied-keys.pem"), former_key.public_key_pem());
+}
+
+#[test]
+fn repeated_issue_client_renews_only_the_same_client() {
+    let fleet = Fleet::install();
+    let options = "--authority-directory private --name alice --role read --output-directory client";
+    let arguments = format!("fleet issue-client {MANIFEST} {options}");
+    let [first, second] = [(); 2].map(|()| {
+        run_command(fleet.get_path(), &arguments);
+        (fleet.read_file("client/client.key"), fleet.read_file("client/client.pem"))
     });
-    assert_ne!(first_certificate, second_certificate);
-    assert_ne!(states, ["unchanged"], "apply requests no restart of the follower");
+    assert!(first.0 == second.0 && first.1 != second.1);
+    for (original, replacement) in [("alice", "bob"), ("read", "write")] {
+        assert_command_fails(fleet.get_path(), &arguments.replace(original, replacement), "already exists");
+    }
+}
+
+/// The members accept only the renewed certificate, as they do after the expiry of the former one.
+#[test]
+fn follower_calls_the_members_with_a_reloaded_certificate() {
+    let mut fleet = Fleet::new();
+    let (path, port) = (&fleet.get_path().to_owned(), fleet.reservation.base_port);
+    let follower =
+        format!("[followers.archive]\ngroup = 'orders'\nhost = 'host4'\nport = {port}\n[groups.votes]");
+    fleet.edit_manifest("[groups.votes]", &follower);
+    (0..5).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    run_command(path, CREATE);
+    fleet.apply_manifest(4);
+    fleet.start_instances(4, &["archive.follower"]);
+    wait_until("the follower has started", || fleet.read_file("archive.follower-4.log").contains("started"));
+
+    for name in ["private/write.key", "private/write.pem", "fleet/certificates/write-ca.pem"] {
+        fs::remove_file(path.join(name)).unwrap();
+    }
+    run_command(path, CREATE);
+    (0..5).for_each(|host| _ = fleet.apply_manifest(host));
+    (0..4).for_each(|host| fleet.start_instances(host, &["orders"]));
+    kill(Pid::from_raw(fleet.replicas[&(4, "archive.follower")].id() as i32), Signal::SIGHUP).unwrap();
+    let options = "--profile state/host0/profile.toml --group fleet/groups/orders.toml";
+    wait_until("the follower copies from a member", || {
+        create_command(path, &format!("submit hello {options}")).output().unwrap().status.success()
+            && fleet.read_file("archive.follower-4.log").contains(r#""upstream":"#)
+    });
+    let arguments = format!("subscribe --count 1 --follower https://127.0.0.5:{port} {options}");
+    assert!(run_command(path, &arguments).contains("hello"));
 }

@@ -29,5 +29,5 @@ pub use sizes::{
     BUFFER_BYTES, MAX_CONCURRENT_STREAMS, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, QUERY_CHARGE_BYTES,
     WAITER_PERCENT,
 };
-pub use tls::{TlsContext, find_common_name, find_earliest_expiry_ms};
+pub use tls::{TlsContext, UpstreamTlsConfig, find_common_name, find_earliest_expiry_ms};
 pub use usage::{ClientLoad, Demand, HeaviestClients};

@@ -1,7 +1,13 @@
 //! Loads the TLS files, and derives a client's role from the authority that issued its certificate.
 
-use std::{collections::BTreeSet, fmt, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    fmt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
+use stockade_client::{ClientTlsConfig, TlsCertificate, TlsIdentity};
 use stockade_types::read_text_file;
 use tokio_rustls::{
     TlsAcceptor,
@@ -13,6 +19,7 @@ use tokio_rustls::{
             pem::{self, PemObject, SectionKind},
         },
         server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+        sign::CertifiedKey,
     },
 };
 use x509_parser::{prelude::FromDer, x509::SubjectPublicKeyInfo};
@@ -22,7 +29,9 @@ use super::{
     role::ClientRole,
 };
 
-const MAX_PEM_FILE_BYTES: u64 = 4 << 20;
+/// About 27,000 denied certificates.
+const MAX_PEM_FILE_BYTES: u64 = 16 << 20;
+const DENIED_KEYS_SETTING: &str = "denied_client_keys_file";
 
 /// The content of the TLS files at one time.
 pub struct TlsContext {
@@ -31,7 +40,7 @@ pub struct TlsContext {
     verifiers: Vec<(ClientRole, Arc<dyn ClientCertVerifier>)>,
     /// The values of the field subjectPublicKey.
     denied_keys: BTreeSet<Vec<u8>>,
-    /// The earliest expiry in the server's certificate chain, as Unix time.
+    /// The earliest expiry in the server's certificate chain, and in a follower's client chain, as Unix time.
     pub expires_at_ms: u64,
 }
 
@@ -69,13 +78,12 @@ fn decode_certificate_key(encoding: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// An item that is not understood is an error, since its client would keep its access.
-fn read_denied_keys(path: &Path) -> Result<BTreeSet<Vec<u8>>, ServeError> {
-    let name = "denied_client_keys_file";
-    let text = read_pem_text(name, path)?;
+fn decode_denied_keys(path: &Path, text: &str) -> Result<BTreeSet<Vec<u8>>, ServeError> {
+    let name = DENIED_KEYS_SETTING;
     if text.lines().map(str::trim).all(|line| line.is_empty() || line.starts_with('#')) {
         return Ok(BTreeSet::new());
     }
-    let items = decode_pem_items::<(SectionKind, Vec<u8>)>(name, path, &text)?;
+    let items = decode_pem_items::<(SectionKind, Vec<u8>)>(name, path, text)?;
     let decode_key = |(kind, encoding): &(SectionKind, Vec<u8>)| match kind {
         SectionKind::Certificate => decode_certificate_key(encoding),
         SectionKind::PublicKey => {
@@ -111,6 +119,12 @@ impl ApiConfig {
 }
 
 impl TlsConfig {
+    /// Returns the text of a valid `denied_client_keys_file`.
+    pub fn read_denied_keys_file(path: &Path) -> Result<String, ServeError> {
+        let text = read_pem_text(DENIED_KEYS_SETTING, path)?;
+        decode_denied_keys(path, &text).map(|_| text)
+    }
+
     pub(crate) fn load_context(&self) -> Result<TlsContext, ServeError> {
         #[allow(deprecated, reason = "the peer transport uses the same provider")]
         let provider = Arc::new(ring::default_provider());
@@ -134,9 +148,9 @@ impl TlsConfig {
         let denied_keys = match &self.denied_client_keys_file {
             Some(path) if verifiers.is_empty() => {
                 let cause = "without client_ca_file or another authority, clients present no key";
-                return Err(describe_failure("denied_client_keys_file", path)(cause));
+                return Err(describe_failure(DENIED_KEYS_SETTING, path)(cause));
             }
-            Some(path) => read_denied_keys(path)?,
+            Some(path) => decode_denied_keys(path, &read_pem_text(DENIED_KEYS_SETTING, path)?)?,
             None => BTreeSet::new(),
         };
         let chain = read_pem_items::<CertificateDer>("certificate_file", &self.certificate_file)?;
@@ -151,6 +165,35 @@ impl TlsConfig {
             .map_err(describe_failure("key_file", &self.key_file))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(TlsContext { acceptor: Arc::new(config).into(), verifiers, denied_keys, expires_at_ms })
+    }
+}
+
+/// The PEM files with which a follower calls its upstreams and the members.
+#[derive(Clone, Debug)]
+pub struct UpstreamTlsConfig {
+    pub ca_file: PathBuf,
+    /// The client certificate's file, and its private key's.
+    pub identity_files: Option<(PathBuf, PathBuf)>,
+}
+
+impl UpstreamTlsConfig {
+    /// Also returns the earliest expiry in the client's certificate chain, as [`find_earliest_expiry_ms`] does.
+    pub(crate) fn load_client_config(&self) -> Result<(ClientTlsConfig, u64), ServeError> {
+        let authorities = read_pem_text("--tls-ca-file", &self.ca_file)?;
+        decode_pem_items::<CertificateDer>("--tls-ca-file", &self.ca_file, &authorities)?;
+        let config = ClientTlsConfig::new().ca_certificate(TlsCertificate::from_pem(authorities));
+        let Some((chain_path, key_path)) = &self.identity_files else { return Ok((config, u64::MAX)) };
+        let (chain_name, key_name) = ("--tls-certificate-file", "--tls-key-file");
+        let (chain_text, key_text) =
+            (read_pem_text(chain_name, chain_path)?, read_pem_text(key_name, key_path)?);
+        let chain = decode_pem_items::<CertificateDer>(chain_name, chain_path, &chain_text)?;
+        let expires_at_ms =
+            find_earliest_expiry_ms(&chain).map_err(describe_failure(chain_name, chain_path))?;
+        let key = decode_pem_items::<PrivateKeyDer>(key_name, key_path, &key_text)?.swap_remove(0);
+        #[allow(deprecated, reason = "the peer transport uses the same provider")]
+        CertifiedKey::from_der(chain, key, &ring::default_provider())
+            .map_err(describe_failure(key_name, key_path))?;
+        Ok((config.identity(TlsIdentity::from_pem(chain_text, key_text)), expires_at_ms))
     }
 }
 
