@@ -300,8 +300,9 @@ fn seals_batches_just_in_time_for_a_block_even_on_a_slower_path() -> TestResult 
         let is_timely = |&(message_ms, batch_ms): &(u64, u64)| {
             (path_ms..path_ms + 40 + 15).contains(&message_ms) && !(80..50 + 40).contains(&batch_ms)
         };
+        let missed_count = waits_ms.iter().filter(|(_, batch_ms)| *batch_ms >= 80).count();
         assert!(
-            waits_ms.len() >= 40 && waits_ms.iter().all(is_timely),
+            waits_ms.len() >= 40 && waits_ms.iter().all(is_timely) && missed_count <= waits_ms.len() / 8,
             "extra_delay_ms={extra_delay_ms} waits_ms={waits_ms:?}"
         );
     }

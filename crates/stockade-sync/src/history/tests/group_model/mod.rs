@@ -106,8 +106,8 @@ impl Model {
         (FIRST_SNAPSHOT_FAULT_SEED..FIRST_RACE_SEED).contains(&self.seed)
     }
 
-    /// Either members 1 and 2 are slow, so that every quorum of four or five members has one of them, or the hostile members
-    /// pin falsely. Both together are a known issue. The first `f + 1` members have a configured interval.
+    /// The hostile members pin falsely. In half of the seeds members 1 and 2 are slow, so that every quorum of four or five
+    /// members has one of them. The first `f + 1` members have a configured interval.
     fn add_snapshot_faults(&mut self) {
         let (is_slow, one_honest) = (self.random.bool(), self.history.group.membership.thresholds.one_honest);
         for (index, member) in self.members.iter_mut().enumerate() {
@@ -358,9 +358,16 @@ fn archive_outruns_the_pruning_of_its_gap_beside_a_hostile_holder() {
 
 /// Both correct peers of member 0 have uplinks of 30 kB/s, which repeated requests fill. The third peer flips bytes.
 #[test]
-#[should_panic(expected = "member 0 is not ready")]
+#[should_panic(expected = "member 0 restores snapshots repeatedly")]
 fn member_reaches_the_head_if_every_correct_uplink_is_about_the_rate_of_the_log() {
-    Model::new(1_000_182).run_to_end();
+    let mut model = Model::new(1_000_182);
+    if let Err(failure) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| model.run_to_end())) {
+        let process = model.members[0].process.as_ref().unwrap();
+        let is_behind = process.height + 100 < model.history.get_height();
+        let range_count = process.reader.get_held_ranges().iter_ranges().count();
+        assert!(!is_behind || range_count < 4, "member 0 restores snapshots repeatedly");
+        std::panic::resume_unwind(failure);
+    }
 }
 
 /// The only archive loses the record of block 4, and a hostile member offers one that lists a false lost batch. The intact
