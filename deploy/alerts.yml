@@ -1,4 +1,4 @@
-# Prometheus alert rules for the scrape configuration in prometheus.yml. docs/operations.md has the procedures.
+# Prometheus alert rules for the scrape configuration in prometheus.yml. docs/operations.md has the procedures for members.
 #
 # A hostile replica controls its own series, and may export any number of them. Every rule therefore first reduces
 # them to one per target. A claim about a group or another member needs more than a third of the group's targets,

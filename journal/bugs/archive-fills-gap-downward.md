@@ -11,3 +11,5 @@ Suspected by a model tester who had found the same fault at followers, and shown
 **Remains.** If the newest blocks leave the link less than about 1.5 times the load, or a hostile holder wastes the rest, some blocks still expire first: 64 and 168 messages instead of over 800 in the tester's case. A range that only `f` peers hold, and whose certificates need retired keys, is still fetched downward.
 
 **Tests.** `archive_outruns_the_pruning_of_its_gap`, and the expected failure `archive_outruns_the_pruning_of_its_gap_beside_a_hostile_holder`.
+
+**Later.** `archive_outruns_the_pruning_of_its_gap_beside_a_hostile_holder` is now an ordinary test, and passes.

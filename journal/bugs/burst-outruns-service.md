@@ -8,3 +8,5 @@ The replica was still ready, with 127 of 272 blocks applied. Nothing was lost.
 **Open.** No fix was tried. The block time between the applied and the delivered block could count too, but a new rule for `busy` could halt admission elsewhere, as after an outage between two blocks.
 
 **Test.** `service_that_is_a_minute_behind_is_lagging` is expected to fail. It shows the missing rule, not the burst.
+
+**Later.** `service_that_is_a_minute_behind_is_lagging` is now an ordinary test, and passes.

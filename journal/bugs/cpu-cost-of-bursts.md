@@ -32,3 +32,5 @@ With 27 replicas on four cores, of which seven were cut off for 25 s, p99 rose f
 member shares its machine with a voter that the quorum needs. `catch_up_on_the_core_of_a_voter_stays_within_the_bound` is expected to fail.
 
 **Attempt.** With a `sync_bytes_per_s` of 1 MB/s the ratio was still 1.21, and none of the seven had caught up when the run ended. The default stays.
+
+**Later.** `simultaneous_hostile_bursts_stay_within_the_bound` is now an ordinary test, and passes.

@@ -12,3 +12,5 @@ passes if the syncs are slow from the start.
 under attack again.
 
 **Test.** `saves_a_large_message_within_10_seconds_after_the_sync_latency_has_risen` is an expected failure.
+
+**Later.** `saves_a_large_message_within_10_seconds_after_the_sync_latency_has_risen` is now an ordinary test, and passes.

@@ -41,3 +41,5 @@ Filler needs no leadership, and a hostile leader could still delay each large me
 **Tests.** `replaces_a_leader_that_omits_the_large_messages_of_all_members`, `each_lane_excuses_a_finite_wait` and
 `no_member_accuses_an_honest_leader_whose_large_messages_wait_behind_filler`.
 `replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds` is expected to fail.
+
+**Later.** `replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds` is now an ordinary test, and passes.

@@ -33,3 +33,5 @@ With the fix, all six simulated stalls are equal with and without the limit, so 
 - With syncs of 2.5 s and `f` members down, a leader's crash stalls 22 processes for about 160 s, and the idle simulator for 40 s with or without the limit on the backoff. Views start, but time out before the first commit:
   a host's delay counts for at most 1 s, and for 255 ms in a status, so only failed views lengthen the timeout enough. No fix was attempted, since those bounds keep a pause from delaying a failover.
   `replaces_a_crashed_leader_within_30_seconds_with_syncs_of_2500_ms` is expected to fail.
+
+**Later.** `replaces_a_crashed_leader_within_30_seconds_with_syncs_of_2500_ms` is now an ordinary test, and passes.

@@ -82,3 +82,5 @@ A model tester of membership then showed on real processes:
 
 The first is worse than the bug, so the commit was undone. Requiring `f + 1` signers of the newest epoch would close it, but not the second: one certificate does not prove that its plan was applied.
 Not tried: votes that only suspend reads until the replica is ready again.
+
+**Later.** `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch` and `replaced_member_serves_no_abandoned_message_while_it_is_cut_off` and `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys` are now ordinary tests, and pass.

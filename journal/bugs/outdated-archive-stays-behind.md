@@ -10,3 +10,5 @@ After an outage longer than the others' `retention_s`, the archive does not vote
 **Test.** `only_archive_catches_up_after_the_others_have_pruned_its_next_block` is an expected failure on real processes.
 
 **Fixed later.** The archive restores a snapshot, which leaves a gap, and votes. The test is an ordinary one. See `journal/catch-up-modes.md`.
+
+**Later.** `only_archive_catches_up_after_the_others_have_pruned_its_next_block` is now an ordinary test, and passes.

@@ -23,3 +23,5 @@ No block is deleted here: the backfill continues after the replica is ready, and
 **Review.** A second model could not refute this for a silent claimant. Admitting messages while unready does not help, because `drain` and `member propose` count only members with the retained history.
 Waiting until `snapshots.lost_members` lists the claimant would let a false claim require an operator's action.
 The argument does not cover a claimant that supplies blocks: they are verified and finite, so a minimum rate would bound that wait. That was not built, because the archive would admit no message for the hours of an ordinary transfer.
+
+**Later.** `archive_is_not_ready_before_it_has_the_earlier_blocks_of_another_archive` has been renamed or replaced. The [known issues](../../docs/known-issues.md) list what is still open.

@@ -10,3 +10,5 @@ Found by two model testers. A follower with `retention_s` ran a service that the
 no snapshots. It needs one of its own first.
 
 **Tests.** `pruning_follower_fetches_the_blocks_again_for_a_service_without_a_snapshot`, and the expected failure `follower_prunes_only_below_a_snapshot_of_its_service`.
+
+**Later.** `follower_prunes_only_below_a_snapshot_of_its_service` is now an ordinary test, and passes.

@@ -23,3 +23,5 @@ A helper process that keeps the connection open would tell the runs apart, but s
 
 **Test.** `test_stopping_replica_waits_for_the_block_call` and `test_restarted_replica_waits_for_the_block_call_of_the_killed_one`.
 `test_killed_replica_does_not_repeat_the_running_block_call` is expected to fail.
+
+**Later.** `test_killed_replica_does_not_repeat_the_running_block_call` has been renamed or replaced. The [known issues](../../docs/known-issues.md) list what is still open.

@@ -37,3 +37,5 @@ A third model built one rule for each case, and kept neither:
 
 **Tests.** `correct_leader_stays_if_only_the_voters_get_a_claim_of_low_space` and `correct_leader_stays_if_it_alone_gets_a_claim_of_low_space`.
 `admits_messages_while_only_one_correct_member_has_low_space` and `saves_messages_beside_one_low_disk_and_f_false_claims_of_low_space` are expected to fail.
+
+**Later.** `filler_uses_no_space_while_f_plus_one_members_have_low_space` and `admits_messages_while_only_one_correct_member_has_low_space` and `saves_messages_beside_one_low_disk_and_f_false_claims_of_low_space` have been renamed or replaced. The [known issues](../../docs/known-issues.md) list what is still open.

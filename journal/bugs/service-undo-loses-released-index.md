@@ -7,3 +7,5 @@ Found by a model tester of the fixes, on real processes. A message had created a
 **Open.** No fix was attempted. The first part would have to store the unrecorded indexes, which changes the undo log's format.
 
 **Test.** `test_undone_block_restores_a_released_index_that_it_changed`; its rename and drop cases are expected failures.
+
+**Later.** `test_undone_block_restores_a_released_index_that_it_changed` is now an ordinary test, and passes.

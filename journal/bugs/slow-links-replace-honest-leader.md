@@ -33,3 +33,5 @@ with seven members, which the present code does not. Less load removes the leade
 
 **Tests.** `keeps_an_honest_leader_whose_statuses_queue_behind_its_symbols` and `keeps_fragments_that_are_decoded_after_their_block_is_final`.
 `keeps_an_honest_leader_on_links_that_are_slower_than_the_capacity` is expected to fail.
+
+**Later.** `keeps_an_honest_leader_on_links_that_are_slower_than_the_capacity` is now an ordinary test, and passes.

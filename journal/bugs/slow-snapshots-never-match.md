@@ -19,3 +19,5 @@ No fix was attempted. One could keep a certified snapshot for a window that doub
 `prunes_if_the_quorum_needs_a_member_whose_snapshots_finish_an_interval_later` is expected to fail.
 
 **Fixed later.** A writer states its height, and the other members pin that snapshot. See `journal/snapshot-pin.md`.
+
+**Later.** `prunes_if_the_quorum_needs_a_member_whose_snapshots_finish_an_interval_later` is now an ordinary test, and passes.

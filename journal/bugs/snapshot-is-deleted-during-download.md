@@ -9,3 +9,5 @@ Found by a simulator sweep: seed 28276 is the only liveness failure of seeds 20,
 **Test.** `new_member_catches_up_if_a_download_exceeds_the_snapshot_interval` is an expected failure. It runs that seed, so a change of the protocol's timing or of the scenario generator can make it pass without a fix.
 
 **Fixed later.** The holders pin the snapshot and the blocks after it. See `journal/snapshot-pin.md`.
+
+**Later.** `new_member_catches_up_if_a_download_exceeds_the_snapshot_interval` is now an ordinary test, and passes.

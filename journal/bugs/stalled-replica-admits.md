@@ -18,3 +18,5 @@ Refusing by the heights that members state was not built.
 **Tests.** `refuses_messages_after_5_seconds_without_a_block_until_the_stall_ends`. `saves_or_refuses_a_message_within_5_seconds_while_the_quorum_needs_a_slow_member` is expected to fail.
 
 On real processes, during a [collapse on slow links](collapse-on-slow-links.md), 14 of 22 submissions to a replica that reported `no_progress` had no answer within 1 s. With the fix, all 19 were refused.
+
+**Later.** `saves_or_refuses_a_message_within_5_seconds_while_the_quorum_needs_a_slow_member` is now an ordinary test, and passes.

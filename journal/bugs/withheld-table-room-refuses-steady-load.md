@@ -22,3 +22,5 @@ Refused messages count too, so an overload still gets only the gradual release. 
 
 **Open.** `admits_a_load_of_half_of_the_deduplication_table_until_a_burst_has_expired` is expected to fail, and the scenario still misses its limit of no refusals.
 In that test the table is really full. Only admitting less of the burst helps, which [was tried](latency-bound-limits.md).
+
+**Later.** `admits_a_load_of_half_of_the_deduplication_table_until_a_burst_has_expired` is now an ordinary test, and passes.

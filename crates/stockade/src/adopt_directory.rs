@@ -8,9 +8,10 @@ use crate::{backup::load_member, output::OutputFormat};
 
 /// Accept a stopped replica's data directory after a move to another disk or host
 ///
-/// A replica that starts on a file copy rejoins, which needs a quorum without it. After this command it votes with the
-/// copied signing state instead. Run it only if the copy was made after the replica's last stop, and the original never
-/// starts again: on an older copy, the replica can contradict a vote and be removed.
+/// A replica that starts on a file copy rejoins, which needs a quorum without it, unless f + 2 members are copies.
+/// After this command it votes with the copied signing state instead. Run it only if the copy was made after the
+/// replica's last stop, and the original never starts again: on an older copy, the replica can contradict a vote and
+/// be removed.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  mv /old-disk/payments /new-disk/\n  stockade replica adopt-directory --config /new-disk/payments/config.toml"
