@@ -324,6 +324,10 @@ impl<P: Protocol> Driver<P> {
                 self.history.queue_request(peer, request_id, request)
             }
             Output::Deliver(block) => {
+                // A later sample would count this wait as voting.
+                for latency in self.protocol.take_proposal_latencies() {
+                    self.latencies.record_latency(Stage::ToLeader, latency);
+                }
                 self.service.record_delivery(&block.block.summary);
                 self.api.push_event(NodeEvent::Delivered(block));
             }
@@ -413,9 +417,6 @@ impl<P: Protocol> Driver<P> {
             loss_percent: link.loss_percent,
         });
         self.protocol.handle_input(now, Input::Paths(paths.collect()));
-        for latency in self.protocol.take_proposal_latencies() {
-            self.latencies.record_latency(Stage::ToLeader, latency);
-        }
         self.protocol
             .handle_input(now, Input::ServiceOutage(node_status.service.is_service_current == Some(false)));
         node_status.health = self.state.health.assess_health(now, &node_status);

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use stockade_types::ReplicaId;
 
+use crate::ClientLoad;
+
 /// What an [`Event`] reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -21,7 +23,7 @@ pub enum EventKind {
     Flooding,
     /// This replica could not save messages. `cause` is that of its problem.
     Outage,
-    /// The latency at this replica was above its recent median. `cause` is the stage that grew most.
+    /// The latency at this replica was above its recent median. `cause` is the stage that explains that, or `unknown`.
     LatencyRise,
 }
 
@@ -40,4 +42,16 @@ pub struct Event {
     pub first_unix_ms: u64,
     /// When the replica last observed it.
     pub last_unix_ms: u64,
+}
+
+impl Event {
+    /// Returns the last clause of the message of a latency rise.
+    pub(crate) fn describe_writer(load: &ClientLoad) -> String {
+        format!("the heaviest writer here was {} at {} bytes/s", load.client, load.bytes_per_s)
+    }
+
+    /// Returns the rate of the heaviest writer that the `message` of a latency rise names.
+    pub fn parse_writer_rate(message: &str) -> Option<u64> {
+        message.strip_suffix(" bytes/s")?.rsplit_once(" at ")?.1.parse().ok()
+    }
 }

@@ -3,11 +3,15 @@
 //! Invariant: replies, probes, the status document, metrics and logs all take readiness from [`Health`], so they
 //! cannot disagree. A condition that persists keeps the time at which it began.
 
+use std::time::Duration;
+
 use serde::Serialize;
-use stockade_types::{HeightRanges, Now};
+use stockade_replica::ReplicaStatus;
+use stockade_types::{HeightRanges, Instant, Now, READ_LEASE_DURATION};
 
 use crate::{
     event_loop_load::{EventLoopLoad, LoadReading},
+    node_status::MAX_NODE_STATUS_AGE,
     problem::{Cause, Problem},
 };
 
@@ -46,6 +50,18 @@ pub(crate) struct Health {
     pub load_reading: Option<LoadReading>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerStatus>,
+    #[serde(skip)]
+    pub assessed_at: Option<Instant>,
+    /// When the event loop resumed after a pause that began while it was ready, and the length of that pause.
+    #[serde(skip)]
+    pub recent_pause: Option<(Instant, Duration)>,
+}
+
+pub(crate) fn describe_position(status: &ReplicaStatus) -> String {
+    match (status.height, status.group_height) {
+        (height, group_height) if height < group_height => format!("at height {height} of at least {group_height}"),
+        (height, _) => format!("at height {height}, and waits for evidence that this is the group's height"),
+    }
 }
 
 impl Health {
@@ -67,6 +83,18 @@ impl Health {
         warnings: Vec<String>,
         healthy_message: &str,
     ) -> Self {
+        let interval = self.assessed_at.map(|assessed_at| now.instant - assessed_at);
+        let new_pause = interval.filter(|&interval| interval > MAX_NODE_STATUS_AGE && self.problem.is_none());
+        let recent_pause = (new_pause.map(|duration| (now.instant, duration)).or(self.recent_pause))
+            .filter(|&(resumed_at, _)| now.instant - resumed_at < READ_LEASE_DURATION);
+        // The silence of a time in which this replica did not run says nothing about the group.
+        let cause = match (cause, recent_pause) {
+            (Some((Cause::NoQuorum | Cause::NoProgress, _)), Some((_, duration))) => Some((
+                Cause::Unresponsive,
+                format!("the replica did not run for {} s, and waits for the members' answers", duration.as_secs()),
+            )),
+            (cause, _) => cause,
+        };
         let mut health = match cause {
             Some((cause, message)) => {
                 let previous = self.problem.as_ref().filter(|previous| previous.cause == cause);
@@ -88,7 +116,7 @@ impl Health {
         if self.verdict.state == health.verdict.state && self.verdict.since_unix_ms > 0 {
             health.verdict.since_unix_ms = self.verdict.since_unix_ms;
         }
-        health
+        Self { assessed_at: Some(now.instant), recent_pause, ..health }
     }
 
     pub fn get_cause(&self) -> Option<Cause> {
@@ -111,4 +139,21 @@ pub(crate) struct FollowerStatus {
     pub missing_ranges: HeightRanges,
     /// The retained messages whose results are overdue, also if the sources have pruned them since.
     pub missing_result_ranges: HeightRanges,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn own_pause_is_no_stall_of_the_group_until_the_members_had_time_to_answer() {
+        let mut health = Health::default();
+        let states = [0, 10, 11, 12, 13, 14, 15].map(|time_s| {
+            let now = Now { instant: Instant(time_s * 1_000_000), unix_ms: time_s * 1_000 };
+            let cause = (time_s > 0).then(|| (Cause::NoQuorum, String::new()));
+            health = health.create_successor(now, cause, Vec::new(), "");
+            health.verdict.state
+        });
+        assert_eq!(states[1..], [[VerdictState::Unavailable; 5].as_slice(), &[VerdictState::Stalled]].concat());
+    }
 }

@@ -7,7 +7,7 @@ use stockade_consensus::MAX_CLOCK_SKEW_MS;
 use stockade_replica::{Admission, BusyCause, KeyState, Role, UnreadyCause};
 use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
-use crate::{NodeStatus, event_loop_load::LoadMeter, health::Health, problem::Cause};
+use crate::{NodeStatus, event_loop_load::LoadMeter, health::{Health, describe_position}, problem::Cause};
 
 /// An idle group delivers a block every second, and replaces a dead leader within a few more.
 const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
@@ -114,6 +114,9 @@ fn list_warnings(node_status: &NodeStatus) -> Vec<String> {
     if node_status.status.clock_offset_ms.unsigned_abs() > MAX_SILENT_CLOCK_OFFSET_MS {
         warnings.push(describe_clock_offset(node_status.status.clock_offset_ms));
     }
+    if let count @ 1.. = node_status.service.missing_retained_block_count {
+        warnings.push(format!("the log has a gap of up to {count} retained blocks, which no peer has supplied yet"));
+    }
     if node_status.damaged_block_count > 0 {
         warnings.push(format!("{} stored blocks are damaged", node_status.damaged_block_count));
     }
@@ -146,7 +149,7 @@ fn describe_protocol_cause(cause: UnreadyCause, node_status: &NodeStatus) -> (Ca
                     "no member links with it, which needs a quorum's approval of `member propose --add-learner`".into()
                 }
                 Some(error) => error.clone(),
-                None => format!("it is learning, at height {} of at least {}", status.height, status.group_height),
+                None => format!("it is learning, {}", describe_position(status)),
             };
             (Cause::NotVoter, format!("the replica is not a member; {progress}"))
         }
@@ -165,13 +168,7 @@ fn describe_protocol_cause(cause: UnreadyCause, node_status: &NodeStatus) -> (Ca
             Cause::NotVoter,
             "the replica is not a voter: it is recovering or rejoining, or its key is not a member's".into(),
         ),
-        (_, None) => {
-            let (height, group_height) = (status.height, status.group_height);
-            (
-                Cause::CatchingUp,
-                format!("the replica is catching up, at height {height} of at least {group_height}"),
-            )
-        }
+        (_, None) => (Cause::CatchingUp, format!("the replica is catching up, {}", describe_position(status))),
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Five times the interval between status updates.
-const MAX_NODE_STATUS_AGE: Duration = Duration::from_secs(1);
+pub(crate) const MAX_NODE_STATUS_AGE: Duration = Duration::from_secs(1);
 /// An idle group delivers a block every second. Without one, others may hold a certificate that this replica never sees.
 const MAX_DELIVERY_AGE: Duration = Duration::from_millis(2_500);
 

@@ -52,11 +52,14 @@ impl Account {
         self.socket.as_ref().filter(|socket| socket.serves_route(route))
     }
 
-    pub fn charge_read(&mut self, received: &Received) {
+    pub fn charge_read(&mut self, received: &Received, now: Instant) {
+        self.read_quota.record_read_delay(received.arrived_at, now);
         self.read_quota.charge_packets(received.get_packet_count(), received.size_bytes);
         self.stats.received_bytes += received.size_bytes as u64;
         self.stats.received_packets += received.get_packet_count() as u64;
-        self.stats.quota_drops += u64::from(received.new_overflow_count);
+        if self.read_quota.has_delayed_reads && self.read_quota.is_excess_attributable(now) {
+            self.stats.quota_drops += u64::from(received.new_overflow_count);
+        }
     }
 
     /// Returns whether a packet outside the link may be sent on `route`.

@@ -53,7 +53,8 @@ pub struct PeerStats {
     /// UDP payload read from the member's socket.
     pub received_bytes: u64,
     pub received_packets: u64,
-    /// Datagram frames and handshakes refused by a quota, plus overflows of the member's kernel queue.
+    /// Datagram frames and handshakes refused by a quota, plus overflows of the member's kernel queue that a quota caused.
+    /// Like `read_pauses`, it omits the backlog of a time in which this replica did not read.
     pub quota_drops: u64,
     /// Times that reading stopped because the member exceeded its byte or packet quota.
     pub read_pauses: u64,

@@ -461,12 +461,12 @@ impl Link {
             return;
         }
         let Account { id: peer, read_quota, stats, .. } = account;
-        let mut rtt_sample = None;
+        let (mut rtt_sample, is_attributable) = (None, read_quota.is_excess_attributable(now));
         self.datagrams.read_packet(packet, received.arrived_at, read_quota, now, |content| match content {
             Content::Frame(channel, bytes) => {
                 context.events.push_back(Event::Frame { peer: *peer, channel, bytes })
             }
-            Content::ExcessFrame => stats.quota_drops += 1,
+            Content::ExcessFrame => stats.quota_drops += u64::from(is_attributable),
             Content::RoundTrip(rtt) => rtt_sample = Some(rtt),
         });
         if rtt_sample.is_some_and(|rtt| self.monitor.record_rtt(rtt, now)) {

@@ -284,7 +284,8 @@ impl Peer {
             None => (Origin::Unadvertised, &mut context.unadvertised_handshakes),
         };
         if !quota.try_charge_one(now) {
-            self.account.stats.quota_drops += u64::from(socket.is_some());
+            let is_attributable = socket.is_some() && self.account.read_quota.is_excess_attributable(now);
+            self.account.stats.quota_drops += u64::from(is_attributable);
             return self.endpoint.ignore_incoming(incoming);
         }
         let route_payload_bytes = socket.and_then(Socket::get_route_payload_bytes);

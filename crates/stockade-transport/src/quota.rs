@@ -65,6 +65,10 @@ pub(crate) struct ReadQuota {
     recent_extra_duplicates: f64,
     decayed_at: Instant,
     is_throttled: bool,
+    /// Whether this quota has stopped the reading since the socket was last empty, which explains a backlog.
+    pub has_delayed_reads: bool,
+    /// Until then, the socket may hold the backlog of a time in which this replica did not read.
+    own_backlog_until: Instant,
 }
 
 impl ReadQuota {
@@ -78,6 +82,8 @@ impl ReadQuota {
             recent_extra_duplicates: 0.0,
             decayed_at: now,
             is_throttled,
+            has_delayed_reads: false,
+            own_backlog_until: now,
         };
         quota.apply_limits(limits);
         quota
@@ -105,6 +111,20 @@ impl ReadQuota {
 
     pub fn is_available(&mut self, now: Instant) -> bool {
         self.bytes.get_tokens(now) > 0.0 && self.work.get_tokens(now) > 0.0
+    }
+
+    /// A backlog that outlasts a burst can exceed the quota, although the member has kept its rate. At up to half of
+    /// the quota's rate, it is read within the time in which it arrived.
+    pub fn record_read_delay(&mut self, arrived_at: Instant, now: Instant) {
+        let delay = now.saturating_duration_since(arrived_at);
+        if delay > READ_BYTES_BURST && !self.has_delayed_reads {
+            self.own_backlog_until = self.own_backlog_until.max(now + delay);
+        }
+    }
+
+    /// Returns whether an excess counts in the member's statistics. The quota applies either way.
+    pub fn is_excess_attributable(&self, now: Instant) -> bool {
+        now >= self.own_backlog_until
     }
 
     /// Returns whether stream data that has arrived may be split into frames. Only tiny frames make it false.

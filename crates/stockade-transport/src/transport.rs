@@ -405,7 +405,9 @@ impl Transport {
         {
             self.poller.deregister_socket(socket);
             *resume_at = Some(quota.get_resume_time(now));
-            self.peers[owner_index?].account.stats.read_pauses += 1;
+            quota.has_delayed_reads = true;
+            let count = u64::from(quota.is_excess_attributable(now));
+            self.peers[owner_index?].account.stats.read_pauses += count;
             self.active_peers.insert_index(owner_index?);
             return None;
         }
@@ -418,7 +420,7 @@ impl Transport {
             // Coalesced packets have one source, and therefore one sender.
             let sender_index = parse_sender(packets).and_then(|sender| self.peer_indexes[sender.to_index()]);
             match owner_index {
-                Some(index) => self.peers[index].account.charge_read(received),
+                Some(index) => self.peers[index].account.charge_read(received, now),
                 None => (sender_index.map(|index| &mut self.peers[usize::from(index)]))
                     .filter(|peer| {
                         self.listen_filter.is_some()
@@ -436,6 +438,9 @@ impl Transport {
                 authenticated_routes
                     .extend(peer.authenticated_route.take().map(|route| (index.into(), route)));
             }
+        }
+        if let Some(index) = owner_index {
+            self.peers[index].account.read_quota.has_delayed_reads &= has_more;
         }
         authenticated_routes
             .into_iter()

@@ -35,7 +35,7 @@ pub struct ServiceStatus {
     pub first_height: u64,
     /// The greatest height that is known to be older than `retention_s`, or 0.
     pub expired_height: u64,
-    /// An upper bound on the blocks of the retention period that the replica is still fetching.
+    /// An upper bound on the blocks of the retention period that the log lacks, whether or not a peer has them.
     pub missing_retained_block_count: u64,
     /// Set while a snapshot or retained blocks are missing, which keeps the replica from being ready.
     pub sync_error: Option<String>,

@@ -133,15 +133,9 @@ impl CatchUp {
     }
 
     fn build_status(&self, context: &CatchUpContext) -> CatchUpStatus {
-        let blocker = self.find_blocker();
-        let count_missing_blocks = || {
-            let claimed = self.peers.find_claimed_heights(self.peers.get_stating_peers(), 1);
-            self.list_gaps().compute_intersection(&claimed).count_heights()
-        };
-        let is_backfilling = matches!(blocker, Some(CatchUpBlocker::Backfill(_)));
         CatchUpStatus {
-            blocker,
-            missing_retained_block_count: if is_backfilling { count_missing_blocks() } else { 0 },
+            blocker: self.find_blocker(),
+            missing_retained_block_count: self.list_gaps().count_heights(),
             archive_peers: (!self.driver.has_retention).then(|| self.find_archive_peers(context)),
             snapshot_interval_blocks: self.schedule.policy.get_interval_blocks(),
             certified_snapshots: self.certifier.list_restorable(),

@@ -43,6 +43,23 @@ fn datagram_flood_is_limited_and_leaves_other_members_alone() {
     assert_eq!(group.get_stats(0, 1).read_pauses, 0);
 }
 
+/// The sender sends at most 250 frames/s, and the backlog exceeds the burst of 600.
+#[test]
+fn paused_receiver_attributes_no_excess_to_a_sender_within_its_quota() {
+    let limits = Limits { peer_packets_per_s: 400, peer_datagrams_per_s: 300, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], None);
+    group.replicas[0].is_paused = true;
+    for _ in 0..20 {
+        (0..50).for_each(|index| _ = group.send_frame(1, 0, Channel::Datagram, create_frame(index, 100)));
+        group.run_for(Duration::from_millis(200), |_| {});
+    }
+    group.replicas[0].is_paused = false;
+    group.run_until(|group| group.is_connected() && group.replicas[0].frames.len() >= 50);
+    group.run_for(Duration::from_millis(200), |_| {});
+    let stats = group.get_stats(0, 1);
+    assert_eq!((stats.quota_drops, stats.read_pauses), (0, 0));
+}
+
 #[test]
 fn tiny_stream_frames_are_limited() {
     let start = Instant::now();

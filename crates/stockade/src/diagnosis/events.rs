@@ -56,11 +56,14 @@ impl GroupEvent {
 }
 
 /// Returns each member's newest latency rise, unless one of `group_events` has its text, or is that rise at most members.
-/// A slow link or a greedy client raises the latency mainly at one member.
+/// A slow link or a greedy client raises the latency mainly at one member. Only that client's entry replica names it, so
+/// a rise with a much heavier writer than in the group's text is always returned.
 pub(super) fn list_local_rises(views: &Views, group_events: &[GroupEvent]) -> BTreeMap<ReplicaId, Event> {
     let is_listed = |replica, rise: &Event| {
         group_events.iter().any(|event| {
+            let [own_rate, listed_rate] = [&rise.message, &event.message].map(|text| Event::parse_writer_rate(text).unwrap_or(0));
             (event.kind, &event.cause) == (rise.kind, &rise.cause)
+                && own_rate / 2 <= listed_rate
                 && (event.authors.contains(replica) || 2 * event.witnesses.len() > views.len())
                 && rise.first_unix_ms <= event.unix_ms.saturating_add(MAX_REPORT_SKEW_MS)
         })

@@ -443,7 +443,6 @@ fn lists_the_newest_simultaneous_outage_and_names_only_its_members() {
 
 /// Only the entry replica's text names the client.
 #[test]
-#[should_panic(expected = "the diagnosis omits the entry replica's text")]
 fn prints_the_text_of_a_greedy_clients_entry_replica_if_the_latency_rises_at_every_member() {
     let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
         let writer = if observer == 0 { "greedy at 9000000" } else { "light at 500" };

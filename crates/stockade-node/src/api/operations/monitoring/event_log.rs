@@ -9,7 +9,7 @@ use stockade_accountability::MemberState;
 use stockade_types::{MemberSet, ReplicaId};
 
 use super::observation::Observation;
-use crate::{Event, EventKind, Problem};
+use crate::{Cause, Event, EventKind};
 
 pub const OBSERVATION_INTERVAL_MS: u64 = 1_000;
 const MAX_MEMBER_EVENTS: usize = 2;
@@ -21,12 +21,16 @@ const MAX_INTERRUPTION_MS: u64 = 10_000;
 #[derive(Default)]
 pub struct EventLog {
     events: BTreeMap<(EventKind, Option<ReplicaId>), VecDeque<Event>>,
-    /// The newest observation with a term. Nothing is recorded before the first, so a start causes no event.
+    /// The newest current observation. Nothing is recorded before the first, so a start causes no event.
     previous: Option<Observation>,
     /// The highest p99 of the newest latency event.
     peak_latency_ms: f64,
     /// The most recently replaced leader, and when the change was observed.
     replaced_leader: Option<(ReplicaId, u64)>,
+    /// While an outage lasts: for how long its event's cause has applied.
+    outage_cause_ms: Option<u64>,
+    /// The replica has not been current since a pause, so its peers' silence may be its own.
+    is_resuming: bool,
 }
 
 impl EventLog {
@@ -43,15 +47,17 @@ impl EventLog {
             events.retain(|event| unix_ms.saturating_sub(event.last_unix_ms) < RETENTION_MS);
             !events.is_empty()
         });
+        self.is_resuming = observation.pause_ms.is_some() || (self.is_resuming && !observation.is_current);
         if let Some(previous) = self.previous.take() {
-            if observation.term.is_some() {
+            self.record_outage(&observation);
+            if observation.is_current {
                 self.record_leader_change(&previous, &observation);
                 self.record_sanctions(&previous, &observation);
             }
             self.record_conditions(&previous, &observation);
             self.previous = Some(previous);
         }
-        if observation.term.is_some() && (self.previous.is_some() || observation.problem.is_none()) {
+        if observation.is_current && (self.previous.is_some() || observation.problem.is_none()) {
             self.previous = Some(observation);
         } else if let Some(previous) = &mut self.previous {
             previous.quota_counts = observation.quota_counts;
@@ -81,15 +87,41 @@ impl EventLog {
         &mut events[index]
     }
 
+    /// An uninterrupted outage is one event, which has the cause that applied for longest.
+    fn record_outage(&mut self, observation: &Observation) {
+        let (unix_ms, key) = (observation.unix_ms, (EventKind::Outage, None));
+        let (cause, message, duration_ms) = match (observation.pause_ms, &observation.problem) {
+            (Some(pause_ms), _) => (Cause::Unresponsive, "the process did not run".into(), pause_ms),
+            (None, Some(problem)) => (problem.cause, problem.message.clone(), unix_ms.saturating_sub(problem.since_unix_ms)),
+            (None, None) => return self.outage_cause_ms = None,
+        };
+        let effect = if observation.is_follower { "the follower was not ready" } else { "no message could be saved" };
+        let (name, message) = (Some(cause.get_name().to_owned()), format!("{effect}: {message}"));
+        let ongoing = self.outage_cause_ms.zip(self.events.get_mut(&key).and_then(VecDeque::back_mut));
+        if let Some((longest_ms, event)) = ongoing {
+            event.last_unix_ms = unix_ms;
+            if duration_ms > longest_ms {
+                (event.cause, event.message, self.outage_cause_ms) = (name, message, Some(duration_ms));
+            }
+            return;
+        }
+        let stall_ms = observation.stall_ms.filter(|_| matches!(cause, Cause::NoQuorum | Cause::NoProgress));
+        let started_ms = unix_ms.saturating_sub(observation.pause_ms.or(stall_ms).unwrap_or(0));
+        let event = self.record_event(unix_ms, key, name, message);
+        event.first_unix_ms = event.first_unix_ms.min(started_ms);
+        self.outage_cause_ms = Some(duration_ms);
+    }
+
     fn record_conditions(&mut self, previous: &Observation, observation: &Observation) {
         let unix_ms = observation.unix_ms;
         let is_flooding = |&(peer, count): &(&ReplicaId, &u64)| {
             previous.quota_counts.get(peer).is_some_and(|previous_count| count > previous_count)
         };
         let flooders = observation.quota_counts.iter().filter(is_flooding).map(|(&peer, _)| peer).collect();
+        let missing_voters = if self.is_resuming { MemberSet::EMPTY } else { observation.missing_voters };
         for (kind, members, predicate) in [
             (EventKind::LateMember, observation.late_members, "stated that the leader serves it late"),
-            (EventKind::MissingVotes, observation.missing_voters, "sent no timely votes"),
+            (EventKind::MissingVotes, missing_voters, "sent no timely votes"),
             (EventKind::Flooding, flooders, "exhausted its quota"),
         ] {
             for member in MemberSet::iter(members) {
@@ -100,10 +132,6 @@ impl EventLog {
                     format!("member {member} {predicate}"),
                 );
             }
-        }
-        if let Some(Problem { cause, message, .. }) = &observation.problem {
-            let message = format!("no message could be saved: {message}");
-            self.record_event(unix_ms, (EventKind::Outage, None), Some(cause.get_name().into()), message);
         }
         if let Some(rise) = &observation.latency_rise {
             // The slowest messages of the sample were submitted up to this long ago.
@@ -171,8 +199,8 @@ mod tests {
     use stockade_accountability::{MemberStatus, SanctionSummary};
     use stockade_types::Class;
 
-    use super::{super::latency_rise::RiseDetector, *};
-    use crate::{Cause, latency::StageMaxima};
+    use super::{super::latency_rise::{HostDelays, RiseDetector}, *};
+    use crate::{Problem, latency::StageMaxima};
 
     fn to_replica(index: usize) -> ReplicaId {
         ReplicaId::from_index(index)
@@ -186,6 +214,7 @@ mod tests {
         };
         let mut observation = Observation {
             unix_ms: 1_000 * second,
+            is_current: true,
             term: Some((0, 0, to_replica(0))),
             members: (0..4).map(create_member).collect(),
             ..Observation::default()
@@ -247,13 +276,46 @@ mod tests {
         assert_eq!(spans, [(EventKind::Outage, 6_000, 29_000)]);
     }
 
+    fn list_spans(log: &EventLog) -> Vec<(Option<String>, u64, u64)> {
+        let events = log.list_events().into_iter();
+        events.map(|event| (event.cause, event.first_unix_ms / 1_000, event.last_unix_ms / 1_000)).collect()
+    }
+
+    #[test]
+    fn outage_with_several_causes_is_one_event_from_the_last_block_on() {
+        let log = &mut EventLog::default();
+        add_second(log, 0, |_| {});
+        for (cause, seconds) in [(Cause::NoProgress, 5..7), (Cause::NoQuorum, 7..20), (Cause::CatchingUp, 20..22)] {
+            let problem = Problem { cause, message: String::new(), since_unix_ms: 1_000 * seconds.start };
+            for second in seconds {
+                add_second(log, second, |observation| {
+                    (observation.problem, observation.stall_ms) = (Some(problem.clone()), Some(1_000 * (second - 1)));
+                });
+            }
+        }
+        assert_eq!(list_spans(log), [(Some("no_quorum".into()), 1, 21)]);
+    }
+
+    #[test]
+    fn own_pause_is_an_outage_and_names_no_peer() {
+        let log = &mut EventLog::default();
+        add_second(log, 0, |observation| observation.term = None);
+        for (second, pause_ms) in [(11, Some(10_000)), (12, None)] {
+            add_second(log, second, |observation| {
+                (observation.term, observation.is_current, observation.pause_ms) = (None, false, pause_ms);
+                observation.missing_voters.insert(to_replica(2));
+            });
+        }
+        assert_eq!(list_spans(log), [(Some("unresponsive".into()), 1, 11)]);
+    }
+
     #[test]
     fn latency_rise_names_the_replaced_leader_while_its_messages_can_be_in_the_sample() {
         let mut detector = RiseDetector::default();
         let samples = [100.0; 9].into_iter().chain([2_500.0]);
         let create_maxima =
             |ordering_ms| StageMaxima { admission_ms: 0.0, to_leader_ms: 0.0, ordering_ms, sync_ms: 0.0 };
-        let rise = samples.filter_map(|p99_ms| detector.add_sample(p99_ms, create_maxima(p99_ms))).last();
+        let rise = samples.filter_map(|p99_ms| detector.add_sample(p99_ms, create_maxima(p99_ms), HostDelays::default())).last();
         for (rise_second, expected) in
             [(1, "the leader was 0, then 2"), (4, "the leader was 0, then 2"), (5, "the leader was 2")]
         {

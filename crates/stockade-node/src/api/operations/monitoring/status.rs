@@ -94,7 +94,10 @@ pub struct StatusDocument {
     pub members: Vec<MemberStatus>,
     pub thresholds: Thresholds,
     /// The first index of the held range that contains the newest block.
-    pub first_index: u64,
+    first_index: u64,
+    /// The first index of the oldest held range.
+    #[serde(skip)]
+    pub lowest_index: u64,
     /// The stored heights, including the damaged ones.
     pub held_ranges: HeightRanges,
     pub damaged_ranges: HeightRanges,
@@ -157,7 +160,11 @@ impl StatusSource {
             status.block_timestamp_ms = summary.timestamp_ms;
             status.certified_height = status.certified_height.max(summary.height);
         }
-        let health = node_status.get_health().into_owned();
+        let mut health = node_status.get_health().into_owned();
+        if status.role == Role::Follower {
+            // It is missing until the event loop has started.
+            health.follower.get_or_insert_default();
+        }
         status.is_ready = health.problem.is_none();
         StatusDocument {
             voters: status.list_voters().collect(),
@@ -178,6 +185,7 @@ impl StatusSource {
             members: node_status.governance.get_member_states(),
             thresholds: membership.thresholds,
             first_index: reader.get_first_index(),
+            lowest_index: reader.get_lowest_index(),
             held_ranges: reader.get_held_ranges(),
             damaged_ranges: reader.get_damaged_ranges(),
             has_read_lease: node_status.read_lease_expiry > get_boot_time(),
