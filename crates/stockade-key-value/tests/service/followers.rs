@@ -263,3 +263,34 @@ fn follower_copies_the_newest_results_before_it_stops() {
     let inspection = stockade_results::inspect_results(&counters.group.get_path().join("follower")).unwrap();
     assert!(inspection.indexes.proven.contains_height(index));
 }
+
+/// The service's height does not show which blocks it has applied.
+#[test]
+fn new_follower_refuses_a_service_state_that_may_include_abandoned_blocks() {
+    let group = Group::create(4, |_| {});
+    let start_members =
+        || Vec::from_iter((0..4).map(|replica| group.start_node(replica, Arc::<Counter>::default())));
+    let members = start_members();
+    group.save_message(0, "kept");
+    drop(members);
+    crate::retention::recover_group(&group, 4, |_| {});
+    let _members = start_members();
+    let height = group.save_message(0, "later")["height"].as_u64().unwrap();
+    let service = Arc::<Counter>::default();
+    *service.lock_state() = CounterState { height, omits_results: true, ..CounterState::default() };
+    let follower = group.start_follower(service.clone());
+    let wait_for_state = |expected: &str| {
+        wait_until(expected, || group.get_status(FOLLOWER)["service_state"] == expected);
+    };
+    wait_for_state("foreign");
+    drop(follower);
+    let follower = group.start_follower(service.clone());
+    wait_for_state("foreign");
+    assert_eq!((group.post_query(FOLLOWER, "", 0).0, service.lock_state().height), (503, height));
+
+    service.lock_state().height = 0;
+    wait_until("the reset service has passed the recovery", || service.lock_state().height > height);
+    drop(follower);
+    let _follower = group.start_follower(service);
+    wait_for_state("current");
+}

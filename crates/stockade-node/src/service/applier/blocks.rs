@@ -59,7 +59,7 @@ fn build_service_block(
 
 pub(super) fn describe_mismatch(height: u64, unconfirmed_height: Option<u64>) -> Outage {
     let earlier_results = unconfirmed_height.map_or(String::new(), |first_height| {
-        format!(", and withdraw from height {first_height}: a snapshot skipped those results, and no quorum has signed them")
+        format!(", and withdraw from height {first_height}: no quorum has signed those results, and the service began above them, from its own state or a snapshot")
     });
     let message = format!(
         "the service has diverged: its results for the block at height {height} differ from the stored ones, which \

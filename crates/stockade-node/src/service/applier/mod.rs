@@ -18,6 +18,7 @@ mod missed_results;
 mod queries;
 mod replay_pin;
 mod snapshots;
+mod state_origin;
 #[cfg(test)]
 pub(super) mod tests;
 mod versions;
@@ -34,7 +35,10 @@ use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
 use stockade_types::{Digest, EpochChain};
 
-pub(super) use self::{local_snapshots::LocalSnapshots, queries::OVERSIZED_ANSWER, replay_pin::ReplayPin};
+pub(super) use self::{
+    local_snapshots::LocalSnapshots, queries::OVERSIZED_ANSWER, replay_pin::ReplayPin,
+    state_origin::StateOrigin,
+};
 use super::{
     Application, ServiceState, lock,
     progress::Progress,
@@ -80,6 +84,7 @@ pub(super) struct Applier {
     pub result_history: ResultHistory,
     pub local_snapshots: LocalSnapshots,
     pub replay_pin: ReplayPin,
+    pub state_origin: StateOrigin,
 }
 
 impl Applier {
@@ -149,6 +154,8 @@ impl Applier {
         }
         health.unconfirmed_height = None;
         drop(health);
+        let epochs = lock(&self.epochs).clone();
+        self.state_origin.check_height(height, &epochs)?;
         self.results.record_skipped_height(height);
         self.recover_missed_results(height)?;
         let height = self.progress.get_applied_height();

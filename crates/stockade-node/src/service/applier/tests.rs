@@ -146,6 +146,7 @@ fn create_applier(
         recorder: ResultRecorder::new(results.store.clone()),
         local_snapshots: LocalSnapshots::open(&results.data_directory),
         replay_pin: ReplayPin::open(&results.data_directory, &progress).unwrap(),
+        state_origin: StateOrigin::default(),
         results,
         application: service.clone(),
         group_id: Digest::ZERO,
