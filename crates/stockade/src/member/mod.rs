@@ -7,6 +7,7 @@ mod changes;
 mod confirmation;
 mod entry;
 mod history;
+mod live_messages;
 mod proposals;
 mod quorum;
 mod service_version;

@@ -23,6 +23,7 @@ use super::{
     changes::{Preview, build_preview},
     connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal,
     history::check_history,
+    live_messages::check_live_messages,
     quorum::wait_for_next_quorum,
     require_proposal,
     service_version::check_service_version,
@@ -39,7 +40,7 @@ pub struct ApprovalOptions {
     /// Print the preview and sign nothing
     #[arg(long)]
     pub dry_run: bool,
-    /// Sign even if the new epoch lacks a running quorum or the only archive, or exceeds this replica's limits
+    /// Sign even if the new epoch lacks a running quorum or the only archive, cannot hold the live messages, or exceeds this replica's limits
     #[arg(long)]
     pub force: bool,
     /// Sign even if a departing member does not answer and may be the only archive; the other checks remain
@@ -232,8 +233,15 @@ impl Signer {
             check_service_version(&self.client, &self.epochs.get_newest().epoch, &next_membership)
                 .await
                 .map(|warning| warning.into_iter().for_each(|warning| preview.add_warning(warning)));
+        let current = &self.epochs.get_newest().epoch;
+        let table_check = check_live_messages(&self.client, self.entry_replica, current, &next).await;
         // `--force` overrides every check, so no error may hide another.
-        let checks = [self.check_next_epoch(&next_membership, learners).await, history_check, version_check];
+        let checks = [
+            self.check_next_epoch(&next_membership, learners).await,
+            history_check,
+            version_check,
+            table_check,
+        ];
         let errors: Vec<_> =
             checks.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
         if !errors.is_empty() {

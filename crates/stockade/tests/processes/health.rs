@@ -162,7 +162,17 @@ fn full_deduplication_table_is_named() {
         }
     };
     std::thread::scope(|scope| (0..64).for_each(|_| _ = scope.spawn(fill_table)));
-    group.adopt_changes("--parameter max_live_messages=1000", 3);
+    let change = "--parameter max_live_messages=1000";
+    wait_until("the status counts the messages", || {
+        group.get(0, "/v1/status").1["live_message_count"].as_u64() > Some(1000)
+    });
+    let proposal = format!("member propose --config replica-0/config.toml {change}");
+    crate::harness::assert_command_fails(
+        group.get_path(),
+        &proposal,
+        "max_live_messages 1000 does not exceed",
+    );
+    group.adopt_changes_with_options(change, "--force", 3);
     wait_for_cause(&group, 0, "deduplication_full");
     wait_until("the reply names the cause", || {
         group.post_message(0, &create_long_lived_request()).1["error"]["cause"] == "deduplication_full"
