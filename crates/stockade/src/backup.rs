@@ -223,6 +223,12 @@ pub fn describe_retired_keys(report: &BackupReport) -> Option<String> {
 }
 
 fn describe_content(directory: &Path, report: &BackupReport) -> String {
+    if report.certified_height == 0 {
+        return format!(
+            "Backup {} holds no certified block, because its source had none yet",
+            directory.display()
+        );
+    }
     let mut lines = vec![format!(
         "Backup {} holds {} messages from index {}, in blocks {} to {}, and {} snapshots. It ends in epoch {} at {}",
         directory.display(),

@@ -1,11 +1,20 @@
 //! Options and the runtime of the commands that call a group's API.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, bail, ensure};
 use stockade_client::{Client, ClientConfig, ClientTlsConfig, TlsCertificate, TlsIdentity};
 use stockade_types::{GroupFile, ReplicaId, is_advertisable};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_rustls::rustls::{
+    RootCertStore,
+    crypto::ring,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    sign::CertifiedKey,
+};
 
 use crate::options::{GroupOption, read_input};
 
@@ -31,6 +40,35 @@ pub struct TlsOptions {
     pub tls_key_file: Option<PathBuf>,
 }
 
+/// The errors of the PEM parser are omitted, since they quote lines of the file, which may hold a key.
+fn decode_certificates(
+    option: &str,
+    path: &Path,
+    text: &str,
+) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates: Option<Vec<_>> =
+        CertificateDer::pem_slice_iter(text.as_bytes()).map(Result::ok).collect();
+    let is_valid = |encoding: &CertificateDer| RootCertStore::empty().add(encoding.clone()).is_ok();
+    (certificates.filter(|certificates| certificates.iter().any(is_valid)))
+        .with_context(|| format!("{option} {} holds no valid PEM certificate", path.display()))
+}
+
+/// The TLS library reads these files only for a connection, whose failure would be attributed to the replica.
+fn check_identity(
+    (certificate_path, certificate): (&Path, &str),
+    (key_path, key): (&Path, &str),
+) -> anyhow::Result<()> {
+    let chain = decode_certificates("--tls-certificate-file", certificate_path, certificate)?;
+    let (certificate_path, key_path) = (certificate_path.display(), key_path.display());
+    let key = (PrivateKeyDer::from_pem_slice(key.as_bytes()).ok())
+        .with_context(|| format!("--tls-key-file {key_path} holds no unencrypted PEM private key"))?;
+    #[allow(deprecated, reason = "the client library uses the same provider")]
+    let provider = ring::default_provider();
+    CertifiedKey::from_der(chain, key, &provider).map(drop).with_context(|| {
+        format!("--tls-key-file {key_path} is not usable with --tls-certificate-file {certificate_path}")
+    })
+}
+
 impl TlsOptions {
     pub fn to_client_config(&self) -> anyhow::Result<ClientConfig> {
         let read_pem = |path: &PathBuf| {
@@ -39,8 +77,10 @@ impl TlsOptions {
         };
         let identity = match (&self.tls_certificate_file, &self.tls_key_file) {
             (None, None) => None,
-            (Some(certificate), Some(key)) => {
-                Some(TlsIdentity::from_pem(read_pem(certificate)?, read_pem(key)?))
+            (Some(certificate_path), Some(key_path)) => {
+                let (certificate, key) = (read_pem(certificate_path)?, read_pem(key_path)?);
+                check_identity((certificate_path, &certificate), (key_path, &key))?;
+                Some(TlsIdentity::from_pem(certificate, key))
             }
             _ => bail!("--tls-certificate-file and --tls-key-file must be set together"),
         };
@@ -48,7 +88,9 @@ impl TlsOptions {
             ensure!(identity.is_none(), "--tls-certificate-file needs --tls-ca-file");
             return Ok(ClientConfig::default());
         };
-        let tls = ClientTlsConfig::new().ca_certificate(TlsCertificate::from_pem(read_pem(ca_path)?));
+        let authorities = read_pem(ca_path)?;
+        decode_certificates("--tls-ca-file", ca_path, &authorities)?;
+        let tls = ClientTlsConfig::new().ca_certificate(TlsCertificate::from_pem(authorities));
         let tls = identity.into_iter().fold(tls, ClientTlsConfig::identity);
         Ok(ClientConfig { tls: Some(tls), ..ClientConfig::default() })
     }

@@ -91,10 +91,22 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     result["disk"] = json!(disk);
     text += &format!("\n{disk}\nStart each replica:");
     for (path, config) in config_paths.iter().zip(&group.configs) {
-        text +=
-            &format!("\n  stockade run --config {}  # http://{}", path.display(), config.api_listen_address);
+        text += &format!(
+            "\n  stockade run --config {}  # http://{}",
+            quote_path(path),
+            config.api_listen_address
+        );
     }
     arguments.format.print_result(&result, text)
+}
+
+/// Returns `path` as one word of a POSIX shell.
+fn quote_path(path: &Path) -> String {
+    let text = path.display().to_string();
+    match text.chars().all(|character| character.is_alphanumeric() || "/._-".contains(character)) {
+        true => text,
+        false => format!("'{}'", text.replace('\'', r"'\''")),
+    }
 }
 
 fn describe_group(path: &Path, epochs: &EpochChain) -> (serde_json::Value, String) {

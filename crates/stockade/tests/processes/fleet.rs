@@ -689,7 +689,6 @@ fn create_accepts_an_authority_whose_file_ends_with_a_blank_line() {
 }
 
 #[test]
-#[should_panic(expected = "doctor blames the group")]
 fn doctor_names_a_client_key_that_does_not_match_its_certificate() {
     let fleet = Fleet::install();
     let arguments = "doctor --group fleet/groups/orders.toml --profile state/host0/profile.toml \

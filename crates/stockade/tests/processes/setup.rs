@@ -63,6 +63,14 @@ fn group_from_separate_keys_and_host_names_saves_a_message() {
 }
 
 #[test]
+fn init_quotes_a_path_with_a_space_in_its_commands() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(directory.path(), "init --replicas 4 --output-directory");
+    let text = String::from_utf8(command.arg("team's group").output().unwrap().stdout).unwrap();
+    assert!(text.contains(r"--config 'team'\''s group/replica-0/config.toml'"), "{text}");
+}
+
+#[test]
 fn every_command_has_an_example() {
     let directory = std::env::temp_dir();
     let mut commands = vec![String::new()];
