@@ -189,6 +189,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} has blocks that fail their checksum."
+      - alert: StockadeReplicaIncomplete
+        expr: max by (group, replica) (stockade_missing_retained_blocks) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} lacks blocks that it should retain. Start a member that has them, or restore a backup."
       - alert: StockadeCertificateExpiring
         expr: min by (group, replica) (stockade_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
         labels: { severity: warning }

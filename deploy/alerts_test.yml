@@ -188,6 +188,17 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, group: "g", replica: "1" }
             exp_annotations: { summary: "Replica 1 of group g lacks CPU time. Run `stockade doctor`." }
+  - name: a lasting gap in a member's log is reported
+    interval: 15s
+    input_series:
+      - { series: 'stockade_missing_retained_blocks{job="stockade",group="g",replica="0"}', values: 1941x200 }
+      - { series: 'stockade_missing_retained_blocks{job="stockade",group="g",replica="1"}', values: 9x40 0x160 }
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: StockadeReplicaIncomplete
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", replica: "0" }
+            exp_annotations: { summary: "Replica 0 of group g lacks blocks that it should retain. Start a member that has them, or restore a backup." }
   - name: each follower's alerts need only its own target, and a member cannot raise them
     interval: 15s
     input_series:

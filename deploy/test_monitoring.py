@@ -278,6 +278,73 @@ def test_status_page_of_a_follower(group, browser, wait_for_verdict):
     wait_for_verdict("Stalled", "no quorum has confirmed")
 
 
+def list_event_durations_s(browser, text):
+    lines = browser.find_element("id", "events").text.splitlines()
+    matches = [re.search(r"\(for (\d+) s\)", line) for line in lines if text in line]
+    return [int(match[1]) if match else 1 for match in matches]
+
+
+def test_events_of_a_stall_have_its_length(group, replicas, browser, wait_for_verdict):
+    browser.get(f"http://127.0.0.1:{group.base_port + 1}/")
+    wait_for_verdict("Healthy", "all members vote")
+    wait_until(
+        "the replica has observed a healthy group",
+        lambda: any(
+            sample["is_ready"]
+            for sample in group.call_api(1, "/v1/samples")[1]["samples"]
+        ),
+    )
+    browser.execute_script(
+        "getSelection().selectAllChildren(document.getElementById('identity'))"
+    )
+    leader = group.call_api(1, "/v1/status")[1]["leader"]
+    stopped = {0, 3} if leader == 1 else {leader, 3 if leader != 3 else 0}
+    for replica in stopped:
+        replicas[replica].send_signal(signal.SIGSTOP)
+    wait_for_verdict("Stalled", "no votes from members")
+    if group.call_api(1, "/v1/status")[1]["leader"] in stopped:
+        assert ", no votes" in browser.find_element("id", "figures").text
+    texts = [f"member {replica} sent no timely votes" for replica in stopped]
+    for text in [*texts, "no message could be saved"]:
+        wait_for_value(
+            lambda text=text: list_event_durations_s(browser, text),
+            lambda durations_s: durations_s and durations_s[0] >= 12,
+        )
+    assert "Group" in browser.execute_script("return getSelection().toString()")
+    assert browser.execute_script("return formatTick(100000)") == "100K"
+
+
+def test_follower_reports_its_own_pause_and_a_lost_upstream(
+    group, browser, wait_for_verdict
+):
+    address = f"127.0.0.1:{group.base_port + 8}"
+    options = ["--group", group.group_file, "--listen", address]
+    options += ["--upstream", f"127.0.0.1:{group.base_port + 3}"]
+    group.launch_process(
+        "follower", 0, BINARY, "follow", "--data-directory", "copy", *options
+    )
+    wait_until("the follower is ready", lambda: group.call_api(8, "/readyz")[0] == 200)
+    wait_until(
+        "the follower has observed that",
+        lambda: any(
+            sample["is_ready"]
+            for sample in group.call_api(8, "/v1/samples")[1]["samples"]
+        ),
+    )
+    browser.get(f"http://{address}/")
+    group.processes["follower", 0].send_signal(signal.SIGSTOP)
+    wait_for_verdict("Unreachable", "does not answer")
+    group.processes["follower", 0].send_signal(signal.SIGCONT)
+    wait_for_value(
+        lambda: list_event_durations_s(browser, "the follower was not ready"),
+        lambda durations_s: durations_s and max(durations_s) >= 4,
+    )
+    assert browser.execute_script(
+        "return [...document.querySelectorAll('dd')].every((tile) => tile.scrollWidth <= tile.clientWidth)"
+    )
+    assert "Blocks behind" in browser.find_element("id", "figures").text
+
+
 def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):
     request = {"payload": base64.b64encode(bytes(256 << 10)).decode()}
     for _ in range(2000):
@@ -327,3 +394,8 @@ def test_testbed_report_fits_a_phone_and_follows_a_dark_scheme(browser, tmp_path
     first, second = browser.find_elements("css selector", "svg text")[:2]
     assert (first.text, second.text) == ("1", "2") and first.rect["height"] >= 10
     assert first.rect["y"] - second.rect["y"] >= 10
+    charts = browser.find_elements("tag name", "svg")
+    widths = [chart.rect["width"] for chart in charts if chart.is_displayed()]
+    assert len(widths) == 4 and max(widths) <= PHONE_WIDTH
+    assert "including the times of faults" in body.text
+    assert "outside faults" in body.text

@@ -50,8 +50,8 @@ impl Event {
         format!("the heaviest writer here was {} at {} bytes/s", load.client, load.bytes_per_s)
     }
 
-    /// Returns the rate of the heaviest writer that the `message` of a latency rise names.
-    pub fn parse_writer_rate(message: &str) -> Option<u64> {
-        message.strip_suffix(" bytes/s")?.rsplit_once(" at ")?.1.parse().ok()
+    /// Returns the rate of the heaviest writer that the message of a latency rise names.
+    pub fn parse_writer_rate(&self) -> Option<u64> {
+        self.message.strip_suffix(" bytes/s")?.rsplit_once(" at ")?.1.parse().ok()
     }
 }

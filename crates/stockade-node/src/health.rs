@@ -59,7 +59,9 @@ pub(crate) struct Health {
 
 pub(crate) fn describe_position(status: &ReplicaStatus) -> String {
     match (status.height, status.group_height) {
-        (height, group_height) if height < group_height => format!("at height {height} of at least {group_height}"),
+        (height, group_height) if height < group_height => {
+            format!("at height {height} of at least {group_height}")
+        }
         (height, _) => format!("at height {height}, and waits for evidence that this is the group's height"),
     }
 }
@@ -91,7 +93,10 @@ impl Health {
         let cause = match (cause, recent_pause) {
             (Some((Cause::NoQuorum | Cause::NoProgress, _)), Some((_, duration))) => Some((
                 Cause::Unresponsive,
-                format!("the replica did not run for {} s, and waits for the members' answers", duration.as_secs()),
+                format!(
+                    "the replica did not run for {} s, and waits for the members' answers",
+                    duration.as_secs()
+                ),
             )),
             (cause, _) => cause,
         };
@@ -154,6 +159,9 @@ mod tests {
             health = health.create_successor(now, cause, Vec::new(), "");
             health.verdict.state
         });
-        assert_eq!(states[1..], [[VerdictState::Unavailable; 5].as_slice(), &[VerdictState::Stalled]].concat());
+        assert_eq!(
+            states[1..],
+            [[VerdictState::Unavailable; 5].as_slice(), &[VerdictState::Stalled]].concat()
+        );
     }
 }

@@ -7,7 +7,12 @@ use stockade_consensus::MAX_CLOCK_SKEW_MS;
 use stockade_replica::{Admission, BusyCause, KeyState, Role, UnreadyCause};
 use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
-use crate::{NodeStatus, event_loop_load::LoadMeter, health::{Health, describe_position}, problem::Cause};
+use crate::{
+    NodeStatus,
+    event_loop_load::LoadMeter,
+    health::{Health, describe_position},
+    problem::Cause,
+};
 
 /// An idle group delivers a block every second, and replaces a dead leader within a few more.
 const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
@@ -115,7 +120,9 @@ fn list_warnings(node_status: &NodeStatus) -> Vec<String> {
         warnings.push(describe_clock_offset(node_status.status.clock_offset_ms));
     }
     if let count @ 1.. = node_status.service.missing_retained_block_count {
-        warnings.push(format!("the log has a gap of up to {count} retained blocks, which no peer has supplied yet"));
+        warnings.push(format!(
+            "the log has a gap of up to {count} retained blocks, which no peer has supplied yet"
+        ));
     }
     if node_status.damaged_block_count > 0 {
         warnings.push(format!("{} stored blocks are damaged", node_status.damaged_block_count));

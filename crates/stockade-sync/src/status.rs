@@ -64,7 +64,7 @@ pub enum CatchUpBlocker {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CatchUpStatus {
     pub blocker: Option<CatchUpBlocker>,
-    /// While the blocker is [`CatchUpBlocker::Backfill`], the missing blocks that a peer claims, and otherwise 0.
+    /// The required blocks that are not held, whether or not a peer claims them.
     pub missing_retained_block_count: u64,
     /// The linked peers that claim every block of this replica that another peer lacks. `None` if it has retention.
     pub archive_peers: Option<MemberSet>,

@@ -8,22 +8,25 @@ use super::{
 };
 use crate::measurements::RunKind;
 
-const WIDTH: f64 = 1040.0;
+/// The class and the width of each rendering of a chart. The screen's width selects one, so that no text shrinks much.
+const LAYOUTS: [(&str, f64); 3] = [("narrow", 360.0), ("medium", 640.0), ("wide", 1040.0)];
 const HEIGHT: f64 = 240.0;
 const LEFT: f64 = 64.0;
-const RIGHT: f64 = WIDTH - 16.0;
+const RIGHT_MARGIN: f64 = 16.0;
+const MIN_TIME_TICK_SPACING: f64 = 45.0;
 const TOP: f64 = 40.0;
 const BOTTOM: f64 = HEIGHT - 26.0;
 /// Marks that start closer than this get their numbers on different rows.
 const MARK_SPACING: f64 = 16.0;
 const MARK_ROW_COUNT: usize = 3;
 const MARK_COLOR: &str = "light-dark(#9a4a00,#ffb15c)";
-/// A chart or table that is wider than the screen scrolls, instead of shrinking its text.
+/// A table that is wider than the screen scrolls, instead of shrinking its text.
 const STYLE: &str = ":root{color-scheme:light dark;--line:light-dark(#e3e7ec,#333b46)}\
 body{font:14px system-ui,sans-serif;color:light-dark(#1c2430,#e4e8ee);background:light-dark(#fff,#11151a);\
 max-width:1040px;margin:24px auto;padding:0 16px}h1,p{overflow-wrap:anywhere}.scroller{overflow-x:auto}\
 h2{font-size:16px;margin:26px 0 4px}h2 small{font-weight:400;color:light-dark(#5b6675,#9aa5b3)}\
-svg{width:100%;min-width:940px;font-size:12px;fill:currentColor}\
+svg{width:100%;font-size:12px;fill:currentColor}@media(width>=600px){.narrow{display:none}}\
+@media(width<600px),(width>=960px){.medium{display:none}}@media(width<960px){.wide{display:none}}\
 table{border-collapse:collapse;width:100%}td,th{padding:3px 10px 3px 0;border-bottom:1px solid var(--line);text-align:left}\
 .number{text-align:right;font-variant-numeric:tabular-nums}\
 .verdict{padding:8px 14px;border-radius:6px;background:light-dark(#e3f4e6,#14301d)}\
@@ -144,7 +147,8 @@ fn render_marks(report: &Report, get_x: impl Fn(f64) -> f64) -> String {
     svg
 }
 
-fn render_chart(report: &Report, chart: &Chart) -> String {
+fn render_chart(report: &Report, chart: &Chart, (class, width): (&str, f64)) -> String {
+    let right = width - RIGHT_MARGIN;
     let accessors = [(Some(chart.get_value), "none"), (chart.get_dashed_value, "4 3")];
     let accessors = || accessors.into_iter().filter_map(|(accessor, dashes)| Some((accessor?, dashes)));
     let points = report.runs.values().flat_map(|run| &run.timeline);
@@ -169,18 +173,21 @@ fn render_chart(report: &Report, chart: &Chart) -> String {
     let get_y =
         |value: f64| BOTTOM - (BOTTOM - TOP) * ((transform(value) - low) / (high - low)).clamp(0.0, 1.0);
     let duration_s = report.scenario.duration_s;
-    let get_x = |time_s: f64| LEFT + (RIGHT - LEFT) * (time_s / duration_s).min(1.0);
+    let get_x = |time_s: f64| LEFT + (right - LEFT) * (time_s / duration_s).min(1.0);
 
     let mut svg = render_marks(report, get_x);
     for &tick in &ticks {
         let (y, label) = (get_y(tick), (tick * 1000.0).round() / 1000.0);
         svg += &format!(
-            "<path d='M{LEFT} {y:.1}H{RIGHT}' style='stroke:var(--line)'/><text x='{}' y='{:.1}' text-anchor='end'>{label}</text>",
+            "<path d='M{LEFT} {y:.1}H{right}' style='stroke:var(--line)'/><text x='{}' y='{:.1}' text-anchor='end'>{label}</text>",
             LEFT - 6.0,
             y + 4.0
         );
     }
-    for tick_s in create_linear_ticks(duration_s, 12.0).into_iter().filter(|&tick_s| tick_s <= duration_s) {
+    let max_step_count = ((right - LEFT) / MIN_TIME_TICK_SPACING).min(12.0);
+    for tick_s in
+        create_linear_ticks(duration_s, max_step_count).into_iter().filter(|&tick_s| tick_s <= duration_s)
+    {
         svg += &format!(
             "<text x='{:.1}' y='{}' text-anchor='middle'>{tick_s} s</text>",
             get_x(tick_s),
@@ -202,12 +209,9 @@ fn render_chart(report: &Report, chart: &Chart) -> String {
     }
     for (kind, value) in overall_values {
         let (y, color) = (get_y(value), get_color(kind));
-        svg += &format!("<path d='M{LEFT} {y:.1}H{RIGHT}' style='stroke:{color}' stroke-dasharray='1 3'/>");
+        svg += &format!("<path d='M{LEFT} {y:.1}H{right}' style='stroke:{color}' stroke-dasharray='1 3'/>");
     }
-    format!(
-        "<h2>{} <small>{}</small></h2><div class='scroller'><svg viewBox='0 0 {WIDTH} {HEIGHT}' role='img'>{svg}</svg></div>",
-        chart.title, chart.note
-    )
+    format!("<svg class='{class}' viewBox='0 0 {width} {HEIGHT}' role='img'>{svg}</svg>")
 }
 
 fn render_table(table: &Table) -> String {
@@ -221,8 +225,9 @@ fn render_table(table: &Table) -> String {
     let rows: String =
         table.rows.iter().map(|row| render_row("td", &mut row.iter().map(String::as_str))).collect();
     format!(
-        "<h2>{}</h2><div class='scroller'><table>{}{rows}</table></div>",
+        "<h2>{} <small>{}</small></h2><div class='scroller'><table>{}{rows}</table></div>",
         table.title,
+        table.note,
         render_row("th", &mut table.headers.iter().copied())
     )
 }
@@ -240,7 +245,11 @@ pub fn render_html(report: &Report) -> String {
         format!("<b style='color:{MARK_COLOR}'>{}</b>&nbsp;{} &nbsp; ", index + 1, escape_text(&label))
     });
     let legend: String = runs.chain(marks).collect();
-    let charts: String = CHARTS.iter().map(|chart| render_chart(report, chart)).collect();
+    let render_section = |chart: &Chart| {
+        let images = LAYOUTS.map(|layout| render_chart(report, chart, layout)).concat();
+        format!("<h2>{} <small>{}</small></h2>{images}", chart.title, chart.note)
+    };
+    let charts: String = CHARTS.iter().map(render_section).collect();
     let tables: String = create_tables(report).iter().map(render_table).collect();
     format!(
         "<!doctype html><html lang='en'><meta charset='utf-8'><meta name='viewport' content='width=device-width'>\

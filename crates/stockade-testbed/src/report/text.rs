@@ -14,6 +14,8 @@ const FIGURE_HEADERS: [&str; 9] =
 
 pub(super) struct Table {
     pub title: &'static str,
+    /// Which messages the figures cover, for the HTML report.
+    pub note: &'static str,
     pub headers: Vec<&'static str>,
     /// Columns up to this index hold text, and the rest numbers.
     pub text_column_count: usize,
@@ -222,6 +224,7 @@ fn create_target_table<'a>(summaries: impl IntoIterator<Item = (String, &'a Targ
     };
     Table {
         title: "Targets",
+        note: "only messages for honest entry replicas, outside faults, overloads and their recovery times",
         headers,
         text_column_count: 2,
         rows: summaries.into_iter().map(create_row).collect(),
@@ -231,11 +234,14 @@ fn create_target_table<'a>(summaries: impl IntoIterator<Item = (String, &'a Targ
 pub(super) fn create_tables(report: &Report) -> Vec<Table> {
     let create_table = |title, text_headers: &[&'static str], number_headers: &[&'static str]| Table {
         title,
+        note: "",
         headers: [text_headers, number_headers].concat(),
         text_column_count: text_headers.len(),
         rows: Vec::new(),
     };
     let mut figures = create_table("Figures", &["run", "window"], &FIGURE_HEADERS);
+    figures.note =
+        "including the times of faults; inf means that the message at that percentile was never saved";
     let mut ratios = create_table(
         "Ratios",
         &["run", "comparison"],
@@ -347,6 +353,7 @@ pub(super) fn create_verdict_lines(report: &Report) -> Vec<String> {
     lines.push(match (report.is_valid(), violations.len()) {
         (false, _) => "Invalid: the measurement shows neither a pass nor a failure.".into(),
         (true, 0) => "Passed: no violations.".into(),
+        (true, 1) => "Failed: 1 violation.".into(),
         (true, count) => format!("Failed: {count} violations."),
     });
     lines

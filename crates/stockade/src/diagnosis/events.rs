@@ -29,7 +29,7 @@ pub(super) struct GroupEvent {
     /// When it was last observed.
     pub unix_ms: u64,
     pub witnesses: Vec<ReplicaId>,
-    /// The most frequent of the witnesses' messages, or else the one nearest to `unix_ms`, and who gave it.
+    /// The most frequent of the witnesses' messages, or else the one with the heaviest writer or nearest to `unix_ms`, and who gave it.
     pub message: String,
     pub authors: Vec<ReplicaId>,
 }
@@ -57,20 +57,22 @@ impl GroupEvent {
 
 /// Returns each member's newest latency rise, unless one of `group_events` has its text, or is that rise at most members.
 /// A slow link or a greedy client raises the latency mainly at one member. Only that client's entry replica names it, so
-/// a rise with a much heavier writer than in the group's text is always returned.
+/// a rise with a much heavier writer than at most members is returned even if the group's event has another text.
 pub(super) fn list_local_rises(views: &Views, group_events: &[GroupEvent]) -> BTreeMap<ReplicaId, Event> {
-    let is_listed = |replica, rise: &Event| {
-        group_events.iter().any(|event| {
-            let [own_rate, listed_rate] = [&rise.message, &event.message].map(|text| Event::parse_writer_rate(text).unwrap_or(0));
-            (event.kind, &event.cause) == (rise.kind, &rise.cause)
-                && own_rate / 2 <= listed_rate
-                && (event.authors.contains(replica) || 2 * event.witnesses.len() > views.len())
-                && rise.first_unix_ms <= event.unix_ms.saturating_add(MAX_REPORT_SKEW_MS)
-        })
-    };
     let newest_rises = views.iter().filter_map(|(replica, view)| {
         Some((replica, view.events.iter().rfind(|event| event.kind == EventKind::LatencyRise)?))
     });
+    let writer_rates = newest_rises.clone().map(|(_, rise)| rise.parse_writer_rate());
+    let median_rate = select_attested(writer_rates, views.len() / 2 + 1).flatten().unwrap_or(0);
+    let is_listed = |replica, rise: &Event| {
+        let has_heavy_writer = rise.parse_writer_rate().is_some_and(|rate| rate / 2 > median_rate);
+        group_events.iter().any(|event| {
+            (event.kind, &event.cause) == (rise.kind, &rise.cause)
+                && (event.authors.contains(replica)
+                    || (2 * event.witnesses.len() > views.len() && !has_heavy_writer))
+                && rise.first_unix_ms <= event.unix_ms.saturating_add(MAX_REPORT_SKEW_MS)
+        })
+    };
     newest_rises
         .filter(|&(replica, rise)| !is_listed(replica, rise))
         .map(|(&replica, rise)| (replica, rise.clone()))
@@ -142,7 +144,11 @@ pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<Grou
             reports.iter().filter(|(_, event)| event.message == *message).map(|(&author, _)| author).collect()
         };
         let get_rank = |event: &&&Event| {
-            (list_authors(&event.message).len(), Reverse(event.last_unix_ms.abs_diff(unix_ms)))
+            (
+                list_authors(&event.message).len(),
+                event.parse_writer_rate(),
+                Reverse(event.last_unix_ms.abs_diff(unix_ms)),
+            )
         };
         let message = &reports.values().max_by_key(get_rank)?.message;
         let (witnesses, authors) = (reports.keys().copied().collect(), list_authors(message));

@@ -18,6 +18,7 @@ use crate::harness::{
     Group, REPLICA_COUNT, TIMEOUT, assert_command_fails, create_command, create_request, run_command,
     run_json_command, wait_until,
 };
+use crate::retention::{fetch_status_number, post_large_message, start_group_with_archives};
 
 #[test]
 fn doctor_passes_an_idle_group_with_a_short_interval() {
@@ -187,4 +188,31 @@ fn doctor_names_the_member_that_waits_for_a_core() {
         });
         is_finished.store(true, Ordering::Relaxed);
     });
+}
+
+#[test]
+fn only_archive_with_a_gap_is_degraded_and_exports_the_gap() {
+    let mut group = start_group_with_archives(&[3]);
+    group.save_message(3, &create_request(b"first"));
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    let end_height = fetch_status_number(&group, 0, "height") + 1;
+    wait_until("the other members have pruned the archive's next block", || {
+        post_large_message(&group);
+        (0..3).all(|replica| fetch_status_number(&group, replica, "first_height") > end_height + 1)
+    });
+    group.start_replica(3);
+    group.wait_until_ready();
+    wait_until("doctor names the gap", || {
+        let output = create_command(group.get_path(), "doctor --group group.toml").output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.contains("DEGRADED") && text.contains("the log has a gap")
+    });
+    let url = format!("http://127.0.0.1:{}/metrics", group.base_port + 3);
+    let metrics = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
+    let get_value = |name: &str| -> f64 {
+        let line = metrics.lines().find(|line| line.starts_with(name)).unwrap();
+        line.rsplit(' ').next().unwrap().parse().unwrap()
+    };
+    assert!(get_value("stockade_missing_retained_blocks") > 0.0);
+    assert_eq!(get_value("stockade_first_index"), 0.0);
 }

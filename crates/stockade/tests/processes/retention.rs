@@ -227,7 +227,7 @@ fn refuses_to_remove_a_stopped_only_archive() {
 }
 
 /// Starts a group in which only `archives` have no `retention_s`.
-fn start_group_with_archives(archives: &[usize]) -> Group {
+pub fn start_group_with_archives(archives: &[usize]) -> Group {
     let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
     for replica in archives {
         let config_path = group.get_path().join(format!("replica-{replica}/config.toml"));

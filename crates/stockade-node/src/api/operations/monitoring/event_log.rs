@@ -92,10 +92,13 @@ impl EventLog {
         let (unix_ms, key) = (observation.unix_ms, (EventKind::Outage, None));
         let (cause, message, duration_ms) = match (observation.pause_ms, &observation.problem) {
             (Some(pause_ms), _) => (Cause::Unresponsive, "the process did not run".into(), pause_ms),
-            (None, Some(problem)) => (problem.cause, problem.message.clone(), unix_ms.saturating_sub(problem.since_unix_ms)),
+            (None, Some(problem)) => {
+                (problem.cause, problem.message.clone(), unix_ms.saturating_sub(problem.since_unix_ms))
+            }
             (None, None) => return self.outage_cause_ms = None,
         };
-        let effect = if observation.is_follower { "the follower was not ready" } else { "no message could be saved" };
+        let effect =
+            if observation.is_follower { "the follower was not ready" } else { "no message could be saved" };
         let (name, message) = (Some(cause.get_name().to_owned()), format!("{effect}: {message}"));
         let ongoing = self.outage_cause_ms.zip(self.events.get_mut(&key).and_then(VecDeque::back_mut));
         if let Some((longest_ms, event)) = ongoing {
@@ -199,7 +202,10 @@ mod tests {
     use stockade_accountability::{MemberStatus, SanctionSummary};
     use stockade_types::Class;
 
-    use super::{super::latency_rise::{HostDelays, RiseDetector}, *};
+    use super::{
+        super::latency_rise::{HostDelays, RiseDetector},
+        *,
+    };
     use crate::{Problem, latency::StageMaxima};
 
     fn to_replica(index: usize) -> ReplicaId {
@@ -285,11 +291,14 @@ mod tests {
     fn outage_with_several_causes_is_one_event_from_the_last_block_on() {
         let log = &mut EventLog::default();
         add_second(log, 0, |_| {});
-        for (cause, seconds) in [(Cause::NoProgress, 5..7), (Cause::NoQuorum, 7..20), (Cause::CatchingUp, 20..22)] {
+        for (cause, seconds) in
+            [(Cause::NoProgress, 5..7), (Cause::NoQuorum, 7..20), (Cause::CatchingUp, 20..22)]
+        {
             let problem = Problem { cause, message: String::new(), since_unix_ms: 1_000 * seconds.start };
             for second in seconds {
                 add_second(log, second, |observation| {
-                    (observation.problem, observation.stall_ms) = (Some(problem.clone()), Some(1_000 * (second - 1)));
+                    (observation.problem, observation.stall_ms) =
+                        (Some(problem.clone()), Some(1_000 * (second - 1)));
                 });
             }
         }
@@ -315,7 +324,9 @@ mod tests {
         let samples = [100.0; 9].into_iter().chain([2_500.0]);
         let create_maxima =
             |ordering_ms| StageMaxima { admission_ms: 0.0, to_leader_ms: 0.0, ordering_ms, sync_ms: 0.0 };
-        let rise = samples.filter_map(|p99_ms| detector.add_sample(p99_ms, create_maxima(p99_ms), HostDelays::default())).last();
+        let rise = samples
+            .filter_map(|p99_ms| detector.add_sample(p99_ms, create_maxima(p99_ms), HostDelays::default()))
+            .last();
         for (rise_second, expected) in
             [(1, "the leader was 0, then 2"), (4, "the leader was 0, then 2"), (5, "the leader was 2")]
         {

@@ -64,7 +64,8 @@ impl RiseDetector {
     /// Adds a second in which messages were saved.
     pub fn add_sample(&mut self, p99_ms: f64, maxima: StageMaxima, host: HostDelays) -> Option<LatencyRise> {
         let StageMaxima { admission_ms, to_leader_ms, ordering_ms, sync_ms } = maxima;
-        let (HostDelays { pause_ms, round_trip_ms }, voting_ms) = (host, (ordering_ms - to_leader_ms).max(0.0));
+        let (HostDelays { pause_ms, round_trip_ms }, voting_ms) =
+            (host, (ordering_ms - to_leader_ms).max(0.0));
         let stages_ms = [pause_ms, sync_ms, round_trip_ms, admission_ms, to_leader_ms, voting_ms];
         if self.history.len() == MAX_HISTORY {
             self.history.pop_front();
@@ -109,7 +110,9 @@ mod tests {
             let ordering_ms = 300.0 + to_leader_ms + voting_ms;
             let maxima =
                 StageMaxima { admission_ms, to_leader_ms: 140.0 + to_leader_ms, ordering_ms, sync_ms };
-            detector.add_sample(ordering_ms + admission_ms, maxima, HostDelays::default()).map(|rise| rise.stage_name)
+            detector
+                .add_sample(ordering_ms + admission_ms, maxima, HostDelays::default())
+                .map(|rise| rise.stage_name)
         };
         assert!([[0.0; 4]; 60].iter().filter_map(&mut add_second).next().is_none());
         extra_ms.iter().map(add_second).collect()
@@ -134,7 +137,8 @@ mod tests {
         let explain_rise = |pause_ms, round_trip_ms| {
             let mut detector = RiseDetector::default();
             let mut add_second = |p99_ms, to_leader_ms, host| {
-                let maxima = StageMaxima { admission_ms: 0.0, to_leader_ms, ordering_ms: p99_ms, sync_ms: 1.0 };
+                let maxima =
+                    StageMaxima { admission_ms: 0.0, to_leader_ms, ordering_ms: p99_ms, sync_ms: 1.0 };
                 detector.add_sample(p99_ms, maxima, host)
             };
             (0..60).for_each(|_| _ = add_second(48.0, 20.0, HostDelays::default()));

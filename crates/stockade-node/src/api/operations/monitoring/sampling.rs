@@ -31,7 +31,8 @@ fn build_observation(
     let late_peers = status.peers.iter().filter(|peer| is_current && peer.is_late && !peer.is_silent());
     let late_peers = late_peers.map(|peer| peer.replica);
     // During a stall it still knows whose votes are missing, unless it is cut off or behind itself.
-    let is_stalled = problem.as_ref().is_none_or(|problem| matches!(problem.cause, Cause::NoQuorum | Cause::NoProgress));
+    let is_stalled =
+        problem.as_ref().is_none_or(|problem| matches!(problem.cause, Cause::NoQuorum | Cause::NoProgress));
     let can_observe_votes = is_current || (is_stalled && status.peers.iter().any(|peer| peer.is_voting()));
     let missing_voters = status.peers.iter().filter(|peer| can_observe_votes && !peer.is_voting());
     let is_follower = status.role == Role::Follower;
@@ -41,11 +42,7 @@ fn build_observation(
         is_current,
         pause_ms: pause.map(|duration| duration.as_millis() as u64),
         stall_ms: node_status.get_stall_duration().map(|duration| duration.as_millis() as u64),
-        term: (is_current && !is_follower).then_some((
-            status.epoch,
-            status.view,
-            status.leader,
-        )),
+        term: (is_current && !is_follower).then_some((status.epoch, status.view, status.leader)),
         view_change_cause: status.view_change_cause.clone(),
         members: node_status.governance.get_member_states(),
         sanctions: node_status.governance.list_sanctions(),

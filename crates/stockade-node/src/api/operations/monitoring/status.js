@@ -2,7 +2,7 @@
 "use strict";
 
 const REFRESH_INTERVAL_MS = 2000;
-const PLOT = { left: 68, right: 592, top: 8, bottom: 166 };
+const PLOT = { left: 76, right: 592, top: 8, bottom: 166 };
 const MAX_SAMPLE_GAP_MS = 2000;
 const CERTIFICATE_WARNING_MS = 14 * 86400000;
 const NOTICE_KINDS = ["sanction", "removal", "flooding"];
@@ -27,12 +27,29 @@ function createShape(tag, attributes, text = "") {
   return shape;
 }
 
+// Keeps the nodes that have not changed, and thereby a selection of their text.
+function updateChildren(parent, children) {
+  const oldChildren = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const oldChild = oldChildren[index];
+    if (!oldChild) parent.append(child);
+    else if (oldChild.cloneNode().isEqualNode(child.cloneNode())) updateChildren(oldChild, [...child.childNodes]);
+    else oldChild.replaceWith(child);
+  });
+  oldChildren.slice(children.length).forEach((child) => child.remove());
+}
+
 function replaceContent(id, children) {
-  document.getElementById(id).replaceChildren(...children);
+  updateChildren(document.getElementById(id), [...createParent("div", children).childNodes]);
 }
 
 function formatNumber(value) {
   return Number.isFinite(value) ? value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) : "–";
+}
+
+// The margin of a chart fits six characters.
+function formatTick(value) {
+  return value < 100000 ? formatNumber(value) : value.toLocaleString("en", { notation: "compact" });
 }
 
 function formatTime(unixMs) {
@@ -72,7 +89,7 @@ function drawChart(id, samples, keys, createScale, markTimes) {
   const toY = (value) => PLOT.bottom - scale.getShare(value) * (PLOT.bottom - PLOT.top);
   const grid = scale.ticks.flatMap((value) => [
     createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: toY(value), y2: toY(value) }),
-    createShape("text", { x: PLOT.left - 6, y: toY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
+    createShape("text", { x: PLOT.left - 6, y: toY(value) + 4, "text-anchor": "end" }, formatTick(value)),
   ]);
   const times = ["end", "middle", "start"].map((anchor, index) => {
     const timeMs = endMs - (index * spanMs) / 2;
@@ -154,9 +171,9 @@ function renderStatus(status, samples) {
   const nowMs = performance.now();
   const spareVoteCount = status.spare_vote_count;
   const newest = samples.at(-1);
-  document.getElementById("title").textContent = `${status.group_name}: ${status.follower ? "follower" : `replica ${status.replica}`}`;
+  replaceContent("title", [`${status.group_name}: ${status.follower ? "follower" : `replica ${status.replica}`}`]);
   document.querySelectorAll("#members, section:has(> #latency)").forEach((section) => { section.hidden = Boolean(status.follower); });
-  document.getElementById("identity").textContent = `Group ${status.group_id} · Stockade ${status.version}`;
+  replaceContent("identity", [`Group ${status.group_id} · Stockade ${status.version}`]);
   renderVerdict(status.verdict);
   const notices = [
     ...status.warnings.filter((warning) => !status.verdict.message.includes(warning)).map((warning) => `Also: ${warning}.`),
@@ -167,18 +184,23 @@ function renderStatus(status, samples) {
       .map((messages) => messages.length > 0 && `In the last hour: ${messages.join("; ")}.`),
   ];
   replaceContent("notices", notices.filter(Boolean).map((notice) => createElement("div", notice)));
-  const readiness = status.is_ready ? ["ready", "good"] : [status.problem.cause.replaceAll("_", " "), "bad"];
+  // A replica becomes unready only some seconds after the votes of a quorum have stopped.
+  const readiness = !status.is_ready ? [status.problem.cause.replaceAll("_", " "), "bad"]
+    : spareVoteCount < 0 ? ["awaits votes", "warning"] : ["ready", "good"];
+  const lagBlockCount = Math.max(0, status.group_height - status.height);
+  const isLeaderMissing = findEntry(status.peers, status.leader) && !status.voters.includes(status.leader);
   const figures = status.follower ? {
     "This follower": readiness,
     "Upstream": [status.follower.upstream ?? "–"],
-    "Missing blocks": [formatNumber(status.missing_retained_block_count), status.missing_retained_block_count > 0 ? "warning" : "good"],
+    "Blocks behind": status.is_caught_up ? [formatNumber(lagBlockCount), "good"] : [lagBlockCount > 0 ? formatNumber(lagBlockCount) : "unknown", "warning"],
+    "Blocks in gaps": [formatNumber(status.missing_retained_block_count), status.missing_retained_block_count > 0 ? "warning" : "good"],
     "Copied/s": [formatNumber(newest?.saved_per_s)],
     "Epoch": [status.epoch],
     "Height": [formatNumber(status.height)],
     "Free disk, GB": [formatNumber(status.disk_free_bytes / 1e9)],
   } : {
     "This replica": readiness,
-    "Leader": [status.leader],
+    "Leader": isLeaderMissing ? [`${status.leader}, no votes`, "bad"] : [status.leader],
     "Spare votes": [spareVoteCount, spareVoteCount <= 0 ? "bad" : spareVoteCount < status.thresholds.member_count - status.thresholds.quorum ? "warning" : "good"],
     "Saved/s": [formatNumber(newest?.saved_per_s)],
     "p99, ms": [formatNumber(newest?.p99_ms)],
