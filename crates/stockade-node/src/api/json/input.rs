@@ -4,12 +4,7 @@ use std::{borrow::Cow, fmt::Display, time::Duration};
 
 use base64::{DecodeError, Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use http_body_util::BodyExt;
-use hyper::{
-    Version,
-    body::{Body as _, Incoming},
-    header,
-    http::request::Parts,
-};
+use hyper::{Version, body::Incoming, header, http::request::Parts};
 use serde::Deserialize;
 use stockade_proto::ErrorCode;
 use stockade_types::MAX_PAYLOAD_BYTES;
@@ -76,7 +71,7 @@ pub async fn read_body(body: &mut Option<RequestBody>) -> Result<Vec<u8>, ApiErr
     let Some(body) = body else { return Ok(Vec::new()) };
     let mut bytes = Vec::new();
     loop {
-        let size_bytes = body.inner.size_hint().lower().saturating_add(bytes.len() as u64);
+        let size_bytes = body.upload.get_remaining_bytes().saturating_add(bytes.len() as u64);
         if size_bytes > MAX_BODY_BYTES as u64 {
             let message = format!(
                 "the request body of at least {size_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes; a payload \

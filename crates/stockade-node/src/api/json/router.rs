@@ -94,7 +94,9 @@ pub async fn handle_request(
         Err(error) => {
             if let Some(body) = body {
                 body.meter.release_received();
-                discard_body(&head, body.inner).await;
+                if let Some(body) = body.upload.take_body() {
+                    discard_body(&head, body).await;
+                }
             }
             create_error_response(&error)
         }

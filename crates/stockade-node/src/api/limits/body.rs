@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     pin::Pin,
-    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
+    sync::{Arc, Mutex, Weak, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -27,6 +27,7 @@ use super::{
     quota::ClientQuota,
     sizes::{REQUEST_OVERHEAD_BYTES, WAITER_PERCENT},
     unsent::PendingFrames,
+    upload::Upload,
 };
 use crate::mutex::lock;
 
@@ -88,7 +89,11 @@ impl Unconsumed {
 }
 
 pub struct RequestBody {
-    pub inner: Incoming,
+    pub upload: Arc<Upload>,
+    /// The budget with which `upload` is registered once it has to wait.
+    unregistered_budget: Option<Arc<Budget>>,
+    /// The charge of the request itself.
+    overhead_bytes: usize,
     pub meter: BodyMeter,
     /// Whether the next frame starts with the length of the whole body.
     pub is_unary_grpc: bool,
@@ -97,11 +102,18 @@ pub struct RequestBody {
 }
 
 impl RequestBody {
-    pub fn new(inner: Incoming, client: &ClientQuota, timeout: Duration) -> Self {
-        let charge = client.in_flight_bytes.force_charge(0);
+    pub fn new(inner: Incoming, request: &mut ActiveRequest, timeout: Duration) -> Self {
+        let budget = request.client.in_flight_bytes.clone();
+        let (charge, upload) = (budget.force_charge(0), Upload::new(inner, budget.clone()));
+        if request.is_bidirectional {
+            request.streamed_upload = Arc::downgrade(&upload);
+            request.connection.streamed_uploads.register_upload(&upload);
+        }
         let unconsumed = Unconsumed { charge, received_bytes: 0, deadline: Some(Instant::now() + timeout) };
         Self {
-            inner,
+            upload,
+            unregistered_budget: Some(budget),
+            overhead_bytes: request.charge.get_amount(),
             meter: BodyMeter(Arc::new(Mutex::new(unconsumed))),
             is_unary_grpc: false,
             timeout,
@@ -120,7 +132,14 @@ impl Body for RequestBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = self.get_mut();
         let mut unconsumed = lock(&this.meter.0);
-        let error = match Pin::new(&mut this.inner).poll_frame(context) {
+        let frame = this.upload.poll_frame(context);
+        let held_bytes =
+            if frame.is_pending() { this.overhead_bytes + unconsumed.charge.get_amount() } else { 0 };
+        this.upload.held_bytes.store(held_bytes, Relaxed);
+        if let Some(budget) = this.unregistered_budget.take_if(|_| held_bytes > 0) {
+            budget.register_upload(&this.upload);
+        }
+        let error = match frame {
             Poll::Ready(None) => return Poll::Ready(None),
             Poll::Ready(Some(Ok(frame))) => {
                 let data = frame.data_ref().map_or(&[][..], |data| data);
@@ -135,9 +154,7 @@ impl Body for RequestBody {
                     Err(error) => error,
                 }
             }
-            Poll::Ready(Some(Err(error))) => {
-                ApiError::invalid(format!("cannot read the request body: {error}"))
-            }
+            Poll::Ready(Some(Err(error))) => error,
             Poll::Pending => {
                 let Some(deadline) = unconsumed.deadline else { return Poll::Pending };
                 let timer = this.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(deadline)));
@@ -234,6 +251,8 @@ pub struct ActiveRequest {
     /// Whether the response streams while the request does. Its bytes then count as in flight, so that a client
     /// that takes no results cannot send more.
     is_bidirectional: bool,
+    /// The request body of a bidirectional call.
+    streamed_upload: Weak<Upload>,
     is_prepaid: bool,
     /// Whether the response counts toward the client's reads.
     pub is_read: bool,
@@ -246,7 +265,15 @@ impl ActiveRequest {
     pub fn start_request(connection: Arc<Connection>, client: Arc<ClientQuota>) -> Self {
         connection.update_activity(|activity| activity.request_count += 1);
         let charge = client.in_flight_bytes.force_charge(0);
-        Self { connection, client, is_bidirectional: false, is_prepaid: false, is_read: false, charge }
+        Self {
+            connection,
+            client,
+            is_bidirectional: false,
+            streamed_upload: Weak::new(),
+            is_prepaid: false,
+            is_read: false,
+            charge,
+        }
     }
 
     /// Charges the overhead and `buffer_bytes`. One request per connection is prepaid, so idle streams use no shared limit.
@@ -306,8 +333,6 @@ pub struct ResponseBody {
     unpolled_charge: Charge,
     /// The chunks of at most one large frame of `inner`, and the frame after it.
     pending: Arc<Mutex<PendingFrames>>,
-    /// Whether this is a bidirectional stream that does not wait for its request, so that the request is not being read.
-    is_request_unread: bool,
 }
 
 impl ResponseBody {
@@ -325,16 +350,15 @@ impl ResponseBody {
         let unpolled_charge = request.get_response_budget().force_charge(inner.size_hint().lower() as usize);
         let pending =
             Arc::new(Mutex::new(PendingFrames { frames: VecDeque::new(), used_at: Instant::now() }));
-        let mut body =
-            Self { inner, request: request.into(), unpolled_charge, pending, is_request_unread: false };
-        body.set_request_unread(body.request.is_bidirectional);
+        let body = Self { inner, request: request.into(), unpolled_charge, pending };
+        body.set_request_unread(true);
         body
     }
 
     /// Moves the next frame of `inner`, if it has one, to `pending`.
     fn poll_inner_frame(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let frame = Pin::new(&mut self.inner).poll_frame(context);
-        self.set_request_unread(self.request.is_bidirectional && frame.is_ready());
+        self.set_request_unread(frame.is_ready());
         let frame = ready!(frame);
         self.unpolled_charge.release_all();
         let bytes = match frame {
@@ -367,15 +391,14 @@ impl ResponseBody {
         Poll::Ready(())
     }
 
-    fn set_request_unread(&mut self, is_unread: bool) {
+    /// A bidirectional call reads its request only while its response is pending.
+    fn set_request_unread(&self, is_unread: bool) {
         let connection = &self.request.connection;
-        match (std::mem::replace(&mut self.is_request_unread, is_unread), is_unread) {
-            (false, true) => _ = connection.unread_body_count.fetch_add(1, Relaxed),
-            (true, false) => {
-                connection.unread_body_count.fetch_sub(1, Relaxed);
-                connection.resume_reading();
-            }
-            _ => {}
+        if let Some(upload) = self.request.streamed_upload.upgrade() {
+            upload.set_unread(is_unread.then_some(&connection.unread_body_count));
+        }
+        if self.request.is_bidirectional && !is_unread {
+            connection.resume_reading();
         }
     }
 

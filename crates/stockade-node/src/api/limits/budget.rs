@@ -8,7 +8,10 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use super::error::ApiError;
+use super::{
+    error::ApiError,
+    upload::{Upload, UploadList},
+};
 
 const RESERVE_DIVISOR: usize = 4;
 const BASIC_SHARE_DIVISOR: usize = 64;
@@ -22,6 +25,8 @@ pub struct Budget {
     /// The checks of child budgets that this limit has failed.
     refusal_count: AtomicUsize,
     parent: Option<Arc<Budget>>,
+    /// The uploads of child budgets that have waited for their clients.
+    uploads: UploadList,
 }
 
 impl Budget {
@@ -32,6 +37,7 @@ impl Budget {
             used: AtomicUsize::new(0),
             refusal_count: AtomicUsize::new(0),
             parent: parent.cloned(),
+            uploads: UploadList::default(),
         })
     }
 
@@ -63,7 +69,8 @@ impl Budget {
     }
 
     /// Fails unless `amount` more fits within `percent` of the limit, and of the part of the parent's limit that is
-    /// open to this client. Concurrent callers may overshoot by one charge per thread.
+    /// open to this client, if need be by evicting larger clients' uploads.
+    /// Concurrent callers may overshoot by one charge per thread.
     pub fn check_capacity(&self, amount: usize, percent: usize) -> Result<(), ApiError> {
         let (used, apply_percent) =
             (self.get_used() + amount, |limit: usize| limit.saturating_mul(percent) / 100);
@@ -76,10 +83,21 @@ impl Budget {
         } else {
             apply_percent(self.get_unreserved_limit(parent))
         };
-        if parent.get_used() + amount > open_limit {
+        let total = parent.get_used() + amount;
+        // An evicted upload stays charged until its handler has run, so the whole limit still applies.
+        let try_evict_uploads = || {
+            let error = ApiError::at_limit(parent.name, parent.limit);
+            total <= parent.limit && parent.uploads.try_evict_uploads(total - open_limit, used, &error)
+        };
+        if total > open_limit && !try_evict_uploads() {
             return Err(parent.record_refusal());
         }
         Ok(())
+    }
+
+    /// Lets other clients' checks evict `upload`.
+    pub fn register_upload(&self, upload: &Arc<Upload>) {
+        self.parent.iter().for_each(|parent| parent.uploads.register_upload(upload));
     }
 
     /// A configuration that gives one client more than the unreserved part takes precedence.
@@ -166,7 +184,13 @@ impl Charge {
     }
 
     pub fn release_all(&mut self) {
-        let amount = std::mem::take(&mut self.amount);
+        self.lower_to(0);
+    }
+
+    /// Makes the charge at most `max_amount`.
+    pub fn lower_to(&mut self, max_amount: usize) {
+        let amount = self.amount.saturating_sub(max_amount);
+        self.amount -= amount;
         if amount > 0 {
             self.budget.list_levels().for_each(|level| _ = level.used.fetch_sub(amount, Relaxed));
         }

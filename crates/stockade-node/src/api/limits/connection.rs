@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{
     config::ApiConfig, error::ApiError, quota::ClientQuota, role::ClientRole, unsent::UnsentResponses,
+    upload::UploadList,
 };
 use crate::mutex::lock;
 
@@ -82,7 +83,10 @@ pub struct Connection {
     /// Whether a request uses the overhead that `CONNECTION_BYTES` includes.
     pub is_prepaid_request_active: AtomicBool,
     /// Streams whose request body waits in the HTTP library until the client takes their responses.
-    pub unread_body_count: AtomicUsize,
+    pub unread_body_count: Arc<AtomicUsize>,
+    pub streamed_uploads: UploadList,
+    /// Since when no byte has been read for lack of capacity.
+    pub read_paused_at: Mutex<Option<Instant>>,
     pub has_subscribed: AtomicBool,
     pub has_submitted: AtomicBool,
     pub is_http2: AtomicBool,
@@ -120,7 +124,9 @@ impl Connection {
             }),
             unsent_responses: UnsentResponses::default(),
             is_prepaid_request_active: AtomicBool::default(),
-            unread_body_count: AtomicUsize::default(),
+            unread_body_count: Arc::default(),
+            streamed_uploads: UploadList::default(),
+            read_paused_at: Mutex::default(),
             has_subscribed: AtomicBool::default(),
             has_submitted: AtomicBool::default(),
             is_http2: AtomicBool::default(),
@@ -183,9 +189,23 @@ impl Connection {
         is_displaced
     }
 
+    /// The window update that an unread stream waits for may be behind the input that its own charge has paused.
+    fn end_blocking_uploads(&self, now: Instant, config: &ApiConfig) {
+        let timeout = Duration::from_millis(config.request_timeout_ms);
+        if lock(&self.read_paused_at).take_if(|paused_at| *paused_at + timeout <= now).is_none() {
+            return;
+        }
+        let error = ApiError::at_limit("client_max_in_flight_bytes", self.client.http2_bytes.get_limit());
+        for upload in self.streamed_uploads.list_uploads().iter().filter(|upload| upload.is_unread()) {
+            upload.fail_upload(&error);
+            upload.take_body();
+        }
+    }
+
     /// Applies the timeouts. The wall clock can be set, so the certificate's expiry is compared on each call too.
     pub fn handle_sweep(&self, now: Instant, unix_ms: u64, config: &ApiConfig) {
         self.unsent_responses.cancel_blocking_responses(now, config);
+        self.end_blocking_uploads(now, config);
         let mut activity = lock(&self.activity);
         let is_due = activity.find_deadline(config, self.refusal.get().is_some()).is_some_and(|at| at <= now);
         let can_drain =

@@ -8,6 +8,8 @@ pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
 pub const RST_STREAM: u8 = 3;
 const END_STREAM_FLAG: u8 = 1;
+const PADDED_FLAG: u8 = 8;
+const MAX_PADDING_BYTES: usize = 256;
 
 pub struct FrameHeader {
     pub kind: u8,
@@ -17,6 +19,11 @@ pub struct FrameHeader {
 }
 
 impl FrameHeader {
+    /// Returns a lower bound of a DATA frame's bytes without its padding.
+    pub fn get_min_data_bytes(&self) -> usize {
+        self.payload_bytes.saturating_sub(if self.flags & PADDED_FLAG == 0 { 0 } else { MAX_PADDING_BYTES })
+    }
+
     /// Returns whether the sender has no further frame for the stream.
     pub fn is_last(&self) -> bool {
         self.kind == RST_STREAM || (matches!(self.kind, DATA | HEADERS) && self.flags & END_STREAM_FLAG != 0)

@@ -5,7 +5,8 @@
 //! headers in both directions.
 //!
 //! Invariant: a read takes only bytes and frames whose charge fits. A limit therefore refuses new requests and then
-//! pauses reading, and never closes the connection. An idle connection has no charge beyond `CONNECTION_BYTES`.
+//! pauses reading, and never closes the connection. A pause of `request_timeout_ms` ends the unread request bodies.
+//! An idle connection has no charge beyond `CONNECTION_BYTES`.
 //! Memory: one [`StreamTable`].
 
 use std::{
@@ -60,7 +61,7 @@ pub struct MeteredStream<S> {
     has_read: bool,
     /// Whether the newest read found bytes, so that more requests may wait in the socket.
     is_input_pending: bool,
-    /// The bytes received since a turn last began with every request body read.
+    /// The input of this turn, and what unread request bodies pin of the earlier input.
     pinned_charge: Charge,
 }
 
@@ -83,12 +84,10 @@ impl<S> MeteredStream<S> {
     }
 
     fn begin_turn(&mut self) {
-        let (budget, mut prepaid_bytes) = (&self.connection.client.http2_bytes, 0);
-        if self.connection.unread_body_count.load(Relaxed) == 0 {
-            self.pinned_charge.release_all();
-            self.streams.record_bodies_read();
-            prepaid_bytes = PREPAID_READ_BYTES;
-        }
+        let budget = &self.connection.client.http2_bytes;
+        let unread_body_count = self.connection.unread_body_count.load(Relaxed);
+        self.pinned_charge.lower_to(self.streams.record_bodies_read(unread_body_count));
+        let prepaid_bytes = if unread_body_count == 0 { PREPAID_READ_BYTES } else { 0 };
         if !self.is_write_blocked {
             self.streams.record_flush();
         }
@@ -173,6 +172,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         let is_charged = this.pinned_charge.get_amount() > 0 || this.streams.is_oversized();
         this.connection.is_read_paused.store(max_bytes == 0, Relaxed);
         this.connection.needs_periodic_turn.store(max_bytes == 0 || is_charged, Relaxed);
+        let is_stalled = max_bytes == 0 && !this.has_read;
+        let mut paused_at = lock(&this.connection.read_paused_at);
+        *paused_at = is_stalled.then(|| paused_at.unwrap_or_else(tokio::time::Instant::now));
+        drop(paused_at);
         if max_bytes == 0 {
             if this.has_read {
                 context.waker().wake_by_ref();

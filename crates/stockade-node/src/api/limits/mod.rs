@@ -13,7 +13,9 @@ mod role;
 mod sizes;
 mod stream_table;
 mod tls;
+mod unread_frames;
 mod unsent;
+mod upload;
 mod usage;
 
 pub use body::{ActiveRequest, BodyMeter, MessageReader, RequestBody, ResponseBody};
@@ -27,7 +29,7 @@ pub use quota::{ClientQuota, Quotas};
 pub use role::ClientRole;
 pub use sizes::{
     BUFFER_BYTES, MAX_CONCURRENT_STREAMS, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, QUERY_CHARGE_BYTES,
-    WAITER_PERCENT,
+    STREAM_WINDOW_BYTES, WAITER_PERCENT,
 };
 pub use tls::{TlsContext, UpstreamTlsConfig, find_common_name, find_earliest_expiry_ms};
 pub use usage::{ClientLoad, Demand, HeaviestClients};

@@ -3,6 +3,8 @@
 /// Bounds HTTP/1 headers and the read buffer, and each HTTP/2 frame.
 pub const BUFFER_BYTES: u32 = 16 << 10;
 pub const MAX_CONCURRENT_STREAMS: u32 = 1024;
+/// A call uploads this much per round trip. `MeteredStream` bounds the memory, so the windows need not.
+pub const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// The library's table entry, task and queued frames for one stream whose request is refused or finished.
 pub const STREAM_BYTES: usize = 3 << 10;
 /// A submission stream, one more call, and one refusal need no capacity in any shared limit.

@@ -14,6 +14,7 @@ use super::{
     error::ApiError,
     frames::{DATA, FrameHeader, HEADERS, RST_STREAM},
     sizes::{MAX_CONCURRENT_STREAMS, PREPAID_TABLE_BYTES, STREAM_BYTES},
+    unread_frames::UnreadFrames,
 };
 
 /// The library retains a stream that it has reset, to ignore the frames that were in flight. hyper cannot set these.
@@ -37,7 +38,8 @@ pub struct StreamTable {
     open_stream_ids: HashSet<u32>,
     /// Frames for streams that are not open, since writes became blocked. Each can leave an entry in the send queue.
     queued_reset_count: usize,
-    /// DATA frames since every request body was last read.
+    unread_frames: UnreadFrames,
+    /// The most DATA frames that no handler has taken.
     unread_frame_count: usize,
     sent_reset_count: u64,
     /// When each retained stream was reset, oldest first.
@@ -55,6 +57,7 @@ impl StreamTable {
             newest_stream_id: 0,
             open_stream_ids: HashSet::default(),
             queued_reset_count: 0,
+            unread_frames: UnreadFrames::default(),
             unread_frame_count: 0,
             sent_reset_count: 0,
             reset_times: VecDeque::new(),
@@ -87,18 +90,26 @@ impl StreamTable {
                 self.newest_stream_id = id;
                 !self.open_stream_ids.insert(id)
             }
-            id if frame.kind == RST_STREAM => self.open_stream_ids.remove(&id),
+            id if frame.kind == RST_STREAM => self.remove_stream(id),
             id => !self.open_stream_ids.contains(&id),
         };
         self.queued_reset_count += usize::from(is_reset);
+        self.unread_frames
+            .record_frame(frame, frame.kind == DATA && self.open_stream_ids.contains(&frame.stream_id));
         self.unread_frame_count += usize::from(frame.kind == DATA);
         self.raise_peak(self.get_used_bytes());
         is_reset
     }
 
+    /// Returns whether the stream was open.
+    fn remove_stream(&mut self, stream_id: u32) -> bool {
+        self.unread_frames.remove_stream(stream_id);
+        self.open_stream_ids.remove(&stream_id)
+    }
+
     pub fn record_sent(&mut self, frame: &FrameHeader) {
         if frame.is_last() {
-            self.open_stream_ids.remove(&frame.stream_id);
+            self.remove_stream(frame.stream_id);
         }
         self.sent_reset_count += u64::from(frame.kind == RST_STREAM);
         if frame.kind == RST_STREAM && self.reset_times.len() < MAX_RETAINED_STREAMS {
@@ -112,9 +123,11 @@ impl StreamTable {
         self.queued_reset_count = 0;
     }
 
-    /// Call it once the handlers have taken every received frame.
-    pub fn record_bodies_read(&mut self) {
-        self.unread_frame_count = 0;
+    /// Call it once the handlers have run. Returns the most input that the frames of the unread bodies pin.
+    pub fn record_bodies_read(&mut self, unread_body_count: usize) -> usize {
+        let backlog = self.unread_frames.update_backlog(unread_body_count);
+        self.unread_frame_count = self.unread_frame_count.min(backlog.frame_count);
+        backlog.pinned_bytes
     }
 
     /// Returns whether the connection must be replaced before the library closes it.

@@ -13,13 +13,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::{request::Router, subscriber_threads::StreamExecutor};
 use crate::api::limits::{
     BUFFER_BYTES, Connection, MAX_CONCURRENT_STREAMS, MAX_PENDING_RESET_STREAMS, MeteredStream, Phase,
+    STREAM_WINDOW_BYTES,
 };
 
 /// Below the idle timeouts of proxies that count pings, which start at 30 s.
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
-/// A call uploads this much per round trip. `MeteredStream` bounds the memory, so the windows need not.
-const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// The maximum. h2 closes a connection whose small DATA frames exceed half of it, at 256 bytes each, and counts those of
 /// refused requests for the life of the connection.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;

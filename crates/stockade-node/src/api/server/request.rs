@@ -153,7 +153,7 @@ impl Router {
             }
         };
         let (router, request) =
-            (self.clone(), Request::from_parts(head, RequestBody::new(body, &client, timeout)));
+            (self.clone(), Request::from_parts(head, RequestBody::new(body, &mut active_request, timeout)));
         let handle_request = async move {
             let response = match is_grpc {
                 true => router.grpc.handle_request(client, request).await,

@@ -7,7 +7,7 @@ use tonic_reflection::pb::v1::{
 };
 
 use super::{
-    http2::{PREFACE, encode_frame},
+    http2::{ACK, HEADERS, PING, PREFACE, SETTINGS, encode_frame, read_frame},
     *,
 };
 
@@ -76,7 +76,6 @@ async fn burst_of_small_batches_does_not_end_the_stream() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "idle uploads exclude a large message")]
 async fn idle_uploads_of_two_addresses_do_not_exclude_a_large_message() {
     let server = TestServer::start(ApiConfig { request_timeout_ms: 600_000, ..ApiConfig::default() });
     let head = b"POST /v1/messages HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 1000000\r\n\r\n";
@@ -93,4 +92,124 @@ async fn idle_uploads_of_two_addresses_do_not_exclude_a_large_message() {
         assert!(status.message().contains("max_in_flight_bytes"), "{status}");
         panic!("idle uploads exclude a large message");
     }
+}
+
+/// The uploads lack only their last byte, and those of gRPC streams may use more of the limit.
+#[tokio::test]
+async fn nearly_complete_batches_of_four_addresses_do_not_exclude_a_large_message() {
+    let server = TestServer::start(ApiConfig { request_timeout_ms: 600_000, ..ApiConfig::default() });
+    let mut clients = Vec::new();
+    for host in [2, 3, 4, 5].repeat(6) {
+        let mut client = RawClient::connect(&server, host).await;
+        client.open_stream(1).await;
+        let batch = [&[0], &1_000_000u32.to_be_bytes()[..], &[0; 999_999]].concat();
+        for chunk in batch.chunks(16_000) {
+            client.send_frame(DATA, 0, 1, chunk).await;
+        }
+        client.wait_for_ping().await;
+        clients.push(client);
+    }
+    let submission = proto::Submission { payload: vec![0; 2_000_000].into(), ..Default::default() };
+    server.create_stub().submit(submission).await.unwrap();
+}
+
+const DATA: u8 = 0;
+const WINDOW_UPDATE: u8 = 8;
+
+/// An HTTP/2 client that grants its streams no window.
+struct RawClient(TcpStream);
+
+impl RawClient {
+    async fn connect(server: &TestServer, host: u8) -> Self {
+        let mut client = Self(server.connect_from(host).await);
+        client.0.set_nodelay(true).unwrap();
+        client.0.write_all(PREFACE).await.unwrap();
+        client.send_frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]).await;
+        client.wait_for_ping().await;
+        client.send_frame(SETTINGS, ACK, 0, &[]).await;
+        client
+    }
+
+    async fn send_frame(&mut self, kind: u8, flags: u8, stream_id: u32, payload: &[u8]) {
+        self.0.write_all(&encode_frame(kind, flags, stream_id, payload)).await.unwrap();
+    }
+
+    async fn open_stream(&mut self, stream_id: u32) {
+        let head = b"\x83\x86\x04\x22/stockade.v1.Stockade/SubmitStream\x0f\x10\x10application/grpc";
+        self.send_frame(HEADERS, 4, stream_id, head).await;
+        self.wait_for_frame(HEADERS, stream_id).await;
+    }
+
+    async fn wait_for_frame(&mut self, expected_kind: u8, expected_id: u32) {
+        loop {
+            let (kind, stream_id, _) = read_frame(&mut self.0).await;
+            if (kind, stream_id) == (expected_kind, expected_id) {
+                return;
+            }
+        }
+    }
+
+    async fn wait_for_ping(&mut self) {
+        self.send_frame(PING, 0, 0, &[0; 8]).await;
+        self.wait_for_frame(PING, 0).await;
+    }
+
+    /// Submits a message without a nonce, which is refused at once.
+    async fn send_invalid_batch(&mut self, stream_id: u32, payload_bytes: usize) {
+        let submission = proto::Submission { payload: vec![0; payload_bytes].into(), ..Default::default() };
+        let batch = prost::Message::encode_to_vec(&proto::SubmissionBatch { submissions: vec![submission] });
+        let frame = [&[0], &(batch.len() as u32).to_be_bytes()[..], &batch].concat();
+        self.send_frame(DATA, 0, stream_id, &frame).await;
+    }
+
+    /// Opens stream 1, whose results wait for a window.
+    async fn open_unread_stream(&mut self) {
+        self.open_stream(1).await;
+        for _ in 0..20 {
+            self.send_invalid_batch(1, 0).await;
+            self.wait_for_ping().await;
+        }
+    }
+
+    async fn grant_window(&mut self, stream_id: u32) {
+        self.send_frame(WINDOW_UPDATE, 0, stream_id, &(1u32 << 30).to_be_bytes()).await;
+    }
+}
+
+#[tokio::test]
+async fn stream_uploads_beyond_the_limit_beside_an_unread_stream() {
+    let config = ApiConfig {
+        client_max_in_flight_bytes: 4 << 20,
+        request_timeout_ms: 600_000,
+        ..ApiConfig::default()
+    };
+    let server = TestServer::start(config);
+    let mut client = RawClient::connect(&server, 1).await;
+    client.open_unread_stream().await;
+    client.open_stream(3).await;
+    client.grant_window(0).await;
+    client.grant_window(3).await;
+    for _ in 0..1000 {
+        client.send_invalid_batch(3, 16_000).await;
+        client.wait_for_frame(DATA, 3).await;
+    }
+    client.grant_window(1).await;
+    client.wait_for_frame(DATA, 1).await;
+}
+
+#[tokio::test]
+async fn unread_stream_that_pins_the_limit_is_ended_alone() {
+    let config =
+        ApiConfig { client_max_in_flight_bytes: 4 << 20, request_timeout_ms: 2_000, ..ApiConfig::default() };
+    let server = TestServer::start(config);
+    let mut client = RawClient::connect(&server, 1).await;
+    client.open_unread_stream().await;
+    for _ in 0..300 {
+        client.send_invalid_batch(1, 0).await;
+        client.send_frame(0x77, 0, 0, &[0; 16_000]).await;
+    }
+    client.grant_window(1).await;
+    client.wait_for_frame(DATA, 1).await;
+    client.wait_for_frame(HEADERS, 1).await;
+    client.open_stream(3).await;
 }
