@@ -28,13 +28,14 @@ Pins therefore cannot cover a follower or a backup whose last height no member k
 - The windows before and after the stated height cover a crash that loses blocks, and a status that was lost.
 - Only a positive statement releases a pin: the archive holds the whole window, in two samples 10 s apart. With one sample, the height of a restored snapshot could arrive before the inventory with its gap.
   An archive with an empty disk releases nothing, since its backup may return.
-- A new disk adopts what `f + 1` inventories state, after a final block with a later timestamp. It fetches the summaries from one holder, and the roots from `f + 1`.
+- A new disk adopts what `f + 1` members state, after a final block with a later timestamp. It fetches the summaries from one holder, and the roots from `f + 1`.
 - The libraries ask all members with `GetPinnedDigests` before they follow summaries, and start from the lowest digest that `f + 1` return. A member that copies the range starts from its own.
 
 ## Costs
 
 - A block whose certificate needs retired keys, and that a quorum has pruned, takes a second call per member.
-- Each member's inventory has 58 bytes per pinned window. Each hostile member can pin 64 windows, which is 4 kB of each inventory and 4 MB of each disk. The stated list changes once per 10 s, and after an adoption.
+- Each hostile member can pin 64 windows, which is 4 MB of each disk. A member states its windows, of 58 bytes each, every 10 s per 64 of them, and after an adoption.
+  The first version put them in the inventory, which can change four times a second, and counted each stated owner. A review found that 13 hostile members could then cause 7 MB/s, and millions of counts per second (both by calculation).
 - A member that starts pins three windows for each archive until it has seen that archive pass them.
 
 ## What remains

@@ -8,6 +8,8 @@
 //!
 //! Memory: [`MAX_WINDOWS_PER_ARCHIVE`] windows and two sets of ranges per replica id.
 
+mod statements;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -16,17 +18,16 @@ use std::{
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
 use stockade_types::{
     DeliverySummary, Digest, EpochChain, GapPins, HeightRanges, Instant, MemberSet, PINNED_WINDOW_BLOCKS,
-    PinnedWindow, ReplicaId, get_pinned_window, is_bug_planted, verify_window_summaries,
+    ReplicaId, get_pinned_window, is_bug_planted, verify_window_summaries,
 };
 
+use self::statements::{AgreedItems, PinStatements};
 use crate::{
     CatchUpRequest, MAX_STATED_RANGES, PeerInventory, ServiceOutput, tuning::inventory::REPEAT_INTERVAL,
 };
 
 /// Two remain for each gap of an archive that has returned.
-pub(crate) const MAX_WINDOWS_PER_ARCHIVE: usize = MAX_STATED_RANGES;
-/// An inventory lists the highest ones.
-pub(crate) const MAX_STATED_WINDOWS: usize = 64 * MAX_WINDOWS_PER_ARCHIVE;
+const MAX_WINDOWS_PER_ARCHIVE: usize = MAX_STATED_RANGES;
 const MAX_FETCHED_WINDOWS: usize = 16;
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -59,13 +60,12 @@ struct ArchiveEnds {
     pinned_height: Option<u64>,
 }
 
-/// The items that `f + 1` members have stated, and that the replica lacks.
+/// Awaits a final block with a timestamp after `stated_at`.
 #[derive(Debug)]
-struct AgreedItems {
+struct Adoption {
     stated_at: Instant,
     epoch_digest: Digest,
-    owners: Vec<(u64, ReplicaId)>,
-    digests: Vec<(u64, Digest)>,
+    items: AgreedItems,
 }
 
 #[derive(Debug, Default)]
@@ -79,19 +79,13 @@ pub(crate) struct GapPinner {
     held_heights: BTreeMap<ReplicaId, HeightRanges>,
     sampled_at: Instant,
     compared_at: Instant,
-    agreed_items: Option<AgreedItems>,
+    adoption: Option<Adoption>,
     /// The delivered height at the last output.
     stored_height: u64,
-    /// The peers' hostile statements can change the pins at any time, so only an adoption updates this at once.
-    stated_windows: Vec<(u64, PinnedWindow)>,
+    pub statements: PinStatements,
+    /// Whether the next statement is due at once, so that a new disk soon counts for the next one.
+    has_adopted_items: bool,
     needs: Vec<(u64, MemberSet)>,
-}
-
-fn list_agreed_items<T: Ord>(items: impl Iterator<Item = T>, one_honest: usize) -> Vec<T> {
-    let mut counts = BTreeMap::<T, usize>::new();
-    items.for_each(|item| *counts.entry(item).or_default() += 1);
-    let required = one_honest - usize::from(is_bug_planted("pins_of_f_peers"));
-    counts.into_iter().filter_map(|(item, count)| (count >= required).then_some(item)).collect()
 }
 
 /// Returns whether that changes `pins`.
@@ -134,34 +128,18 @@ impl GapPinner {
             // Those archives were near the end of this log when the previous process ended.
             let ends = ArchiveEnds { head_height: height, ..ArchiveEnds::default() };
             self.archives = stored.current_archives.iter().map(|archive| (archive, ends)).collect();
-            self.pins = Some(stored.clone());
-            return self.state_windows();
+            (self.pins, self.has_adopted_items) = (Some(stored.clone()), true);
+            return;
         };
         if stored.signing_id != pins.signing_id {
             return;
         }
-        // Only a window with an adopted digest is stated at once.
-        let mut has_completed_window = false;
         for (last_height, window) in &mut pins.windows {
             let stored = stored.windows.get(last_height).copied().unwrap_or_default();
-            has_completed_window |= window.digest.is_some() && !window.has_summaries && stored.has_summaries;
+            self.has_adopted_items |=
+                window.digest.is_some() && !window.has_summaries && stored.has_summaries;
             (window.digest, window.has_summaries) = (stored.digest.or(window.digest), stored.has_summaries);
         }
-        if has_completed_window {
-            self.state_windows();
-        }
-    }
-
-    /// Returns the windows for the replica's inventory.
-    pub fn get_stated_windows(&self) -> &[(u64, PinnedWindow)] {
-        &self.stated_windows
-    }
-
-    fn state_windows(&mut self) {
-        let windows = self.pins.iter().flat_map(|pins| &pins.windows);
-        let skipped_count = windows.clone().count().saturating_sub(MAX_STATED_WINDOWS);
-        self.stated_windows =
-            windows.skip(skipped_count).map(|(&height, &window)| (height, window)).collect();
     }
 
     /// `list_own_heights` returns the heights whose blocks the replica can read.
@@ -177,17 +155,16 @@ impl GapPinner {
         }
         self.record_archives(context);
         self.pin_stopped_archives(context, &mut pins);
-        let mut is_statement_due = self.adopt_agreed_items(context, &mut pins);
+        self.adopt_agreed_items(context, &mut pins);
         if context.now - self.sampled_at >= REPEAT_INTERVAL {
             self.release_held_windows(context, &mut pins, list_own_heights());
             // The driver may have failed to store a window.
             self.has_unstored_changes |= pins.windows.values().any(|window| !window.has_summaries);
-            is_statement_due = true;
         }
         if context.now - self.compared_at >= COMPARISON_INTERVAL {
             self.compared_at = context.now;
-            self.agreed_items = self.agreed_items.take().or_else(|| self.find_agreed_items(context, &pins));
-            self.needs = list_fetchable_windows(context.peers, &pins);
+            self.adoption = self.adoption.take().or_else(|| self.find_agreed_items(context, &pins));
+            self.needs = list_fetchable_windows(&self.statements, &pins);
         }
         let new_heights = self.stored_height + 1..=context.height.max(self.stored_height + 1);
         let has_ended_window = pins.windows.range(new_heights).any(|(&height, _)| height <= context.height);
@@ -198,10 +175,8 @@ impl GapPinner {
                 summaries: std::mem::take(&mut self.fetched_summaries),
             }
         });
+        self.statements.state_pins(context.now, &pins, std::mem::take(&mut self.has_adopted_items));
         self.pins = Some(pins);
-        if is_statement_due {
-            self.state_windows();
-        }
         output
     }
 
@@ -213,8 +188,8 @@ impl GapPinner {
             for (_, window) in pins.windows.range_mut(last_height + 1..) {
                 (window.digest, window.has_summaries) = (None, false);
             }
-            (self.stated_windows, self.needs, self.fetched_summaries) = Default::default();
-            self.has_unstored_changes = true;
+            (self.needs, self.fetched_summaries) = Default::default();
+            (self.has_unstored_changes, self.has_adopted_items) = (true, true);
         }
     }
 
@@ -279,42 +254,28 @@ impl GapPinner {
         (self.held_heights, self.sampled_at) = (samples, context.now);
     }
 
-    fn find_agreed_items(&self, context: PinContext, pins: &GapPins) -> Option<AgreedItems> {
-        let inventories =
-            context.peers.iter_inventories().filter(|(peer, _)| context.members.contains(*peer));
-        let stated = Vec::from_iter(inventories.flat_map(|(_, inventory)| &inventory.pinned_windows));
+    fn find_agreed_items(&self, context: PinContext, pins: &GapPins) -> Option<Adoption> {
         let one_honest = context.epochs.get_newest().thresholds.one_honest;
-        let get_own = |height| pins.windows.get(height).copied().unwrap_or_default();
-        let is_released = |&(height, owner): &(u64, ReplicaId)| {
+        let mut items = self.statements.find_agreed_items(pins, context.members, one_honest);
+        items.owners.retain(|(last_height, owner)| {
             self.held_heights
-                .get(&owner)
-                .is_some_and(|heights| heights.contains_range(get_pinned_window(height)))
-        };
-        let owners = stated.iter().flat_map(|(height, window)| {
-            (window.owners - get_own(height).owners).iter().map(|owner| (*height, owner))
+                .get(owner)
+                .is_none_or(|heights| !heights.contains_range(get_pinned_window(*last_height)))
         });
-        let mut owners = list_agreed_items(owners, one_honest);
-        owners.retain(|pin| !is_released(pin));
         // The digest of a later block could be of a history that a recovery abandons while it keeps this log.
-        let digests = (stated.iter())
-            .filter(|(height, _)| *height <= context.height && get_own(height).digest.is_none())
-            .filter_map(|(height, window)| Some((*height, window.digest?)));
-        let digests = list_agreed_items(digests, one_honest);
-        (!owners.is_empty() || !digests.is_empty()).then_some(AgreedItems {
-            stated_at: context.now,
-            epoch_digest: context.epoch_digest?,
-            owners,
-            digests,
-        })
+        items.digests.retain(|(last_height, _)| *last_height <= context.height);
+        let epoch_digest =
+            context.epoch_digest.filter(|_| !items.owners.is_empty() || !items.digests.is_empty())?;
+        Some(Adoption { stated_at: context.now, epoch_digest, items })
     }
 
-    /// Returns whether that changes `pins`.
-    fn adopt_agreed_items(&mut self, context: PinContext, pins: &mut GapPins) -> bool {
-        self.agreed_items.take_if(|items| Some(items.epoch_digest) != context.epoch_digest);
-        let is_confirmed = |items: &mut AgreedItems| {
-            context.now - items.stated_at > context.head_age || is_bug_planted("pins_of_an_unconfirmed_epoch")
+    fn adopt_agreed_items(&mut self, context: PinContext, pins: &mut GapPins) {
+        self.adoption.take_if(|adoption| Some(adoption.epoch_digest) != context.epoch_digest);
+        let is_confirmed = |adoption: &mut Adoption| {
+            context.now - adoption.stated_at > context.head_age
+                || is_bug_planted("pins_of_an_unconfirmed_epoch")
         };
-        let Some(items) = self.agreed_items.take_if(is_confirmed) else { return false };
+        let Some(Adoption { items, .. }) = self.adoption.take_if(is_confirmed) else { return };
         let mut has_changed = false;
         for (last_height, owner) in items.owners {
             has_changed |= add_pin(pins, last_height, owner);
@@ -326,8 +287,8 @@ impl GapPinner {
             }
         }
         self.has_unstored_changes |= has_changed;
-        self.needs = list_fetchable_windows(context.peers, pins);
-        has_changed
+        self.has_adopted_items |= has_changed;
+        self.needs = list_fetchable_windows(&self.statements, pins);
     }
 
     pub fn collect_needs(&self) -> impl Iterator<Item = (CatchUpRequest, FetchSpec)> {
@@ -362,16 +323,10 @@ impl GapPinner {
 
 /// Returns windows without summaries and their holders. Those with the most holders go first, so false claims delay none
 /// that `f + 1` members have.
-fn list_fetchable_windows(peers: &PeerInventory, pins: &GapPins) -> Vec<(u64, MemberSet)> {
+fn list_fetchable_windows(statements: &PinStatements, pins: &GapPins) -> Vec<(u64, MemberSet)> {
     let lacking = pins.windows.iter().filter(|(_, window)| window.digest.is_some() && !window.has_summaries);
-    let mut needs = Vec::from_iter(lacking.map(|(&last_height, _)| {
-        let holders = peers.select_peers(|inventory| {
-            let windows = &inventory.pinned_windows;
-            let position = windows.binary_search_by_key(&last_height, |(height, _)| *height);
-            position.is_ok_and(|position| windows[position].1.has_summaries)
-        });
-        (last_height, holders)
-    }));
+    let mut needs =
+        Vec::from_iter(lacking.map(|(&last_height, _)| (last_height, statements.list_holders(last_height))));
     needs.retain(|(_, holders)| !holders.is_empty());
     needs.sort_by_key(|(_, holders)| std::cmp::Reverse(holders.len()));
     needs.truncate(MAX_FETCHED_WINDOWS);

@@ -1,15 +1,15 @@
 //! What each peer states to hold: its delivered height, its stored blocks and its snapshots.
 //!
 //! Invariant: a statement only selects holders and starts requests. Whatever is fetched is verified.
-//! Memory: per member, four times [`MAX_STATED_RANGES`] ranges, [`MAX_STATED_WINDOWS`] windows and [`MAX_OFFERS`] offers,
-//! with at most one signature per member in each.
+//! Memory: per member, four times [`MAX_STATED_RANGES`] ranges and [`MAX_OFFERS`] offers, with at most one
+//! signature per member in each.
 
 use std::{collections::BTreeMap, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, PinnedWindow, ReplicaId, Signature};
+use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
-use crate::{SnapshotId, gap_pins::MAX_STATED_WINDOWS, snapshot_limits::MAX_OFFERS};
+use crate::{SnapshotId, snapshot_limits::MAX_OFFERS};
 
 /// A sender with more ranges merges its smallest gaps.
 pub const MAX_STATED_RANGES: usize = 64;
@@ -91,8 +91,6 @@ pub struct Inventory {
     pub offers: Vec<SnapshotOffer>,
     /// Includes the indexes whose results the sender can serve.
     pub result_indexes: HeightRanges,
-    /// See [`stockade_types::GapPins::windows`]. They ascend.
-    pub pinned_windows: Vec<(u64, PinnedWindow)>,
 }
 
 impl Default for Inventory {
@@ -110,7 +108,6 @@ impl Default for Inventory {
             space_report: SpaceReport::default(),
             offers: Vec::new(),
             result_indexes: HeightRanges::default(),
-            pinned_windows: Vec::new(),
         }
     }
 }
@@ -132,8 +129,6 @@ impl Inventory {
         [&self.held_ranges, &self.damaged_ranges, &self.unconfirmed_ranges, &self.result_indexes]
             .iter()
             .all(|ranges| ranges.count_ranges() <= MAX_STATED_RANGES)
-            && self.pinned_windows.len() <= MAX_STATED_WINDOWS
-            && self.pinned_windows.is_sorted_by(|left, right| left.0 < right.0)
             && self.offers.len() <= MAX_OFFERS
             && self.offers.iter().all(|offer| offer.signatures.len() <= MAX_MEMBERS)
     }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
     Channel, Checkpoint, Digest, EpochChain, EpochProof, HistoryItem, HistoryRequest, Instant, MemberSet,
-    ResultRequest, SecretKey, Signature,
+    PinnedWindow, ResultRequest, SecretKey, Signature,
 };
 
 use crate::{
@@ -46,6 +46,11 @@ pub enum CatchUpFrame {
     StateSamples(Vec<StateSample>, Option<GroupRuntime>),
     /// The sender's signatures of the results of single blocks, by height. It is sent as a datagram.
     ResultSignatures(Vec<(u64, Signature)>),
+    /// See [`stockade_types::GapPins`]. The windows ascend, and replace the previous ones.
+    PinnedWindows {
+        signing_id: Option<Digest>,
+        windows: Vec<(u64, PinnedWindow)>,
+    },
 }
 
 /// The key of a need, and the body of the request for it.

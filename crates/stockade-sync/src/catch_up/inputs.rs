@@ -20,6 +20,7 @@ impl CatchUp {
     pub fn reset_link(&mut self, now: Instant, peer: ReplicaId, is_connected: bool) {
         self.peers.reset_link(peer, is_connected);
         self.inventory_sender.reset_link(peer);
+        self.gap_pinner.statements.reset_link(peer);
         self.epochs.recoveries.record_claim(peer, None);
         self.certifier.record_inventory_change(peer);
         self.artifacts.reset_link(now, peer, is_connected);
@@ -74,6 +75,9 @@ impl CatchUp {
                 self.history_pin.record_statement(inventory.first_needed_height);
                 self.peers.set_inventory(peer, inventory);
                 self.certifier.record_inventory_change(peer);
+            }
+            CatchUpFrame::PinnedWindows { signing_id, windows } => {
+                self.gap_pinner.statements.handle_windows(peer, signing_id, windows)
             }
             CatchUpFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
             CatchUpFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),

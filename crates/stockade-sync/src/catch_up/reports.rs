@@ -93,7 +93,6 @@ impl CatchUp {
             space_report,
             offers: self.certifier.get_own_offers().to_vec(),
             result_indexes: limit_ranges(self.results.own_indexes.clone()),
-            pinned_windows: self.gap_pinner.get_stated_windows().to_vec(),
         };
         self.inventory_sender.set_inventory(inventory, newest.epoch.number);
     }
@@ -158,6 +157,7 @@ impl CatchUp {
                 self.divergence.uninformed.remove(peer);
             }
         }
+        self.gap_pinner.statements.send_windows(linked, &mut send_frame);
         if !self.artifacts.is_unused() {
             self.artifacts.send_adverts(now, send_frame);
         }

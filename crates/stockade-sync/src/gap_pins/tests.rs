@@ -1,7 +1,7 @@
-use stockade_types::{encode, testing::TestGroup};
+use stockade_types::{PinnedWindow, encode, testing::TestGroup};
 
 use super::*;
-use crate::{Inventory, inventory::PeerHead};
+use crate::{CatchUpFrame, Inventory, inventory::PeerHead};
 
 const ARCHIVE: ReplicaId = ReplicaId::from_index(6);
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,9 +44,11 @@ impl Member {
 
     fn state_windows(&mut self, indexes: std::ops::Range<usize>, pinned_windows: &[(u64, PinnedWindow)]) {
         for peer in indexes.map(ReplicaId::from_index) {
-            let pinned_windows = pinned_windows.to_vec();
-            let inventory = Inventory { has_retention: true, pinned_windows, ..Inventory::default() };
-            self.state_inventory(peer, self.height, inventory);
+            self.pinner.statements.handle_windows(
+                peer,
+                Some(self.epochs.get_newest().signing_id),
+                pinned_windows.to_vec(),
+            );
         }
     }
 
@@ -109,7 +111,7 @@ fn pins_the_windows_around_an_archive_that_is_unlinked_or_behind_or_absent_after
         assert_eq!(member.run_for(1), [768, 1_024, 1_280]);
         let mut member = Member::start(member.stored, 100_000);
         assert_eq!(member.run_for(60), [768, 1_024, 1_280]);
-        assert_eq!(member.pinner.get_stated_windows().len(), 3);
+        assert_eq!(member.pinner.statements.own.len(), 3);
     }
 }
 
@@ -164,12 +166,14 @@ fn new_disk_adopts_what_f_plus_one_members_state_and_fetches_the_summaries() {
     let (window, false_window) =
         (create_window(summaries[255].compute_digest()), create_window(Digest::ZERO));
     member.state_windows(4..6, &[(256, false_window), (512, false_window)]);
+    // Member 6 has missed a recovery.
+    member.pinner.statements.handle_windows(ARCHIVE, Some(Digest::ZERO), vec![(256, false_window)]);
     assert_eq!(member.run_for(5), [0; 0]);
     member.state_windows(1..3, &[(256, window)]);
     assert_eq!((member.run_for(5), member.stored.windows[&256].digest), (vec![256], None));
     member.state_windows(3..4, &[(256, window)]);
     member.run_for(2);
-    assert_eq!(member.pinner.get_stated_windows(), [(256, PinnedWindow { has_summaries: false, ..window })]);
+    assert_eq!(member.pinner.statements.own, [(256, PinnedWindow { has_summaries: false, ..window })]);
 
     let mut false_summaries = summaries.clone();
     false_summaries[0].first_index = 1;
@@ -200,8 +204,25 @@ fn digest_of_an_abandoned_history_is_discarded() {
     member.run_for(1);
     member.pinner.handle_stored_pins(&stored, 9_000);
     member.run_for(10);
-    assert_eq!(
-        (member.stored.windows[&256].digest, member.pinner.get_stated_windows()[0].1.digest),
-        (None, None)
-    );
+    assert_eq!((member.stored.windows[&256].digest, member.pinner.statements.own[0].1.digest), (None, None));
+}
+
+#[test]
+fn hostile_pins_do_not_raise_the_bytes_that_a_member_states() {
+    for window_count in [3, 800] {
+        let windows = (1..=window_count).map(|number| (256 * number, create_window(Digest::ZERO))).collect();
+        let mut member = Member::start(GapPins { windows, ..GapPins::default() }, 1_000_000);
+        let mut sent_count = 0;
+        for _ in 0..600 {
+            member.run_for(1);
+            member.pinner.statements.send_windows(MemberSet::EMPTY.with(ARCHIVE), |_, frame| {
+                let CatchUpFrame::PinnedWindows { windows, .. } = frame else {
+                    panic!("{frame:?} has no windows")
+                };
+                sent_count += windows.len();
+                true
+            });
+        }
+        assert!((180..=61 * MAX_WINDOWS_PER_ARCHIVE + 800).contains(&sent_count), "sent_count={sent_count}");
+    }
 }
