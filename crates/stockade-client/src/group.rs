@@ -24,6 +24,7 @@ use crate::{
     linger::compute_linger_time,
     mutex::lock,
     signed_answers::{AnswerSignature, read_call_result},
+    silent_followers::SilentFollowers,
 };
 
 /// The service queries that may ask for an exact height at a time.
@@ -63,6 +64,7 @@ pub(crate) struct Group {
     pub result_certificates: Arc<Mutex<BTreeSet<Digest>>>,
     /// The member that last answered a query that prefers it.
     pub last_replica: Mutex<Option<ReplicaId>>,
+    pub silent_followers: Mutex<SilentFollowers>,
 }
 
 impl Group {
@@ -84,6 +86,7 @@ impl Group {
             connections: Connections::default(),
             result_certificates: Arc::default(),
             last_replica: Mutex::default(),
+            silent_followers: Mutex::default(),
         }
     }
 
@@ -105,6 +108,7 @@ impl Group {
             connections: Connections::default(),
             result_certificates: self.result_certificates.clone(),
             last_replica: Mutex::default(),
+            silent_followers: Mutex::default(),
         }
     }
 

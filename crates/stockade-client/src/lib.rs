@@ -54,6 +54,7 @@ mod results;
 mod retired_keys;
 mod service;
 mod signed_answers;
+mod silent_followers;
 mod status;
 mod submission;
 mod subscription;

@@ -106,9 +106,12 @@ pub(crate) fn shuffle_members(membership: &Membership) -> Vec<ReplicaId> {
     members
 }
 
+/// The last one is asked first, so the silent ones come first.
 pub(crate) fn shuffle_followers(group: &Group) -> Vec<ReplicaId> {
     let mut followers = group.list_followers();
     followers.shuffle(&mut rand::rng());
+    let silent_followers = lock(&group.silent_followers);
+    followers.sort_by_cached_key(|&follower| !silent_followers.is_silent(follower));
     followers
 }
 
@@ -269,11 +272,16 @@ async fn ask_followers<Q: Query>(
     query: &Q,
     answers: &mut FollowerAnswers,
 ) -> Option<Q::Output> {
-    for follower in shuffle_followers(group) {
+    for follower in shuffle_followers(group).into_iter().rev() {
         if !answers.is_possible_archive(follower) {
             continue;
         }
-        match fetch_confirmed_answer(group, query, follower).await {
+        lock(&group.silent_followers).record_call(follower);
+        let result = fetch_confirmed_answer(group, query, follower).await;
+        if !result.as_ref().is_err_and(|failure| failure.kind == FailureKind::Timeout) {
+            lock(&group.silent_followers).record_answer(follower);
+        }
+        match result {
             Ok(Answer::Proven(output)) => return Some(output),
             Ok(Answer::Claimed(_)) => answers.record_claim(follower),
             Err(failure) => answers.record_failure(failure),
@@ -282,7 +290,7 @@ async fn ask_followers<Q: Query>(
     None
 }
 
-/// Asks the followers, and the members once those have failed or `HEDGE_DELAY` has passed.
+/// Asks the followers, and the members once those have failed or `HEDGE_DELAY` has passed, or at once if all are silent.
 async fn ask_followers_and_members<Q: Query>(
     group: &Arc<Group>,
     query: &Q,
@@ -291,7 +299,9 @@ async fn ask_followers_and_members<Q: Query>(
 ) -> Result<Q::Output, ClientError> {
     let mut followers = pin!(ask_followers(group, query, answers));
     let mut members = pin!(ask_members(group, query.clone(), timeout));
-    let output = match tokio::time::timeout(HEDGE_DELAY, &mut followers).await {
+    let is_silent = |follower| lock(&group.silent_followers).is_silent(follower);
+    let delay = if group.list_followers().into_iter().all(is_silent) { Duration::ZERO } else { HEDGE_DELAY };
+    let output = match tokio::time::timeout(delay, &mut followers).await {
         Ok(output) => output,
         Err(_) => tokio::select! {
             output = &mut followers => output,

@@ -49,7 +49,7 @@ const GROWTH_PAGE_COUNT: u32 = 16;
 const ROUND_DELAY: Duration = Duration::from_millis(200);
 
 /// How long the members serve a subscription after every follower has failed.
-const FOLLOWER_RETRY_DELAY: Duration = Duration::from_secs(30);
+pub(crate) const FOLLOWER_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// The messages of a verified page, and the block up to which the reader then has the log.
 type PageResult = Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure>;

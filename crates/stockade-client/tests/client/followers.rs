@@ -105,3 +105,17 @@ async fn lookup_is_pruned_if_the_follower_does_not_know_the_message() {
     let result = client.lookup_message(Digest([7; 32]), None).await;
     assert!(matches!(result, Err(ClientError::Pruned(_))), "{result:?}");
 }
+
+/// The time is simulated.
+#[tokio::test(start_paused = true)]
+async fn silent_follower_delays_only_the_first_read() {
+    let group = MockGroup::start(&[[Behavior::Honest; 4].as_slice(), &[Behavior::Stall]].concat());
+    group.lock_log().append_block(1, &[]);
+    let client = create_client(&group, vec![get_follower_address(&group)]);
+    client.wait_for_result(0).await.unwrap();
+    let started_at = Instant::now();
+    for _ in 0..10 {
+        client.wait_for_result(0).await.unwrap();
+    }
+    assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
+}
