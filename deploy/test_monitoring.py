@@ -343,6 +343,8 @@ def test_follower_reports_its_own_pause_and_a_lost_upstream(
         "return [...document.querySelectorAll('dd')].every((tile) => tile.scrollWidth <= tile.clientWidth)"
     )
     assert "Blocks behind" in browser.find_element("id", "figures").text
+    group.kill_process("replica", 3)
+    wait_for_verdict("Degraded", "instead of a configured upstream")
 
 
 def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):

@@ -267,3 +267,20 @@ def test_read_that_one_replica_cannot_answer_is_repeated_at_another(group):
                 lambda: send_request(get_port(group, 0), "/readyz")[0] == 200,
             )
             assert send_request(get_port(group, JSON_REPLICA), "/readyz")[0] == 200
+
+
+def test_status_names_the_proxy_error_of_a_dead_replica(group):
+    with run_nginx(group):
+        group.kill_process("replica", 3)
+        wait_until(
+            "status names the HTTP status",
+            lambda: (
+                "HTTP status 502 Bad Gateway instead of gRPC"
+                in subprocess.run(
+                    [BINARY, "status", "--group", group.group_file],
+                    capture_output=True,
+                    text=True,
+                    check=False,
+                ).stdout
+            ),
+        )

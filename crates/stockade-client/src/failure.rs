@@ -78,6 +78,12 @@ impl ReplicaFailure {
             let detail =
                 format!("the replica does not use TLS, but the client does; omit {TLS_OPTION_NAMES}");
             Self::new(replica, FailureKind::TlsMismatch, detail)
+        } else if let Some((_, http_status)) = detail.split_once(" while receiving response with status: ") {
+            // tonic decodes the error page of a proxy as a gRPC message.
+            let detail = format!(
+                "the address answers with HTTP status {http_status} instead of gRPC, as a proxy does if the replica is down"
+            );
+            Self::new(replica, FailureKind::Connection, detail)
         } else {
             Self::new(replica, FailureKind::Connection, detail)
         }

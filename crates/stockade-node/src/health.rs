@@ -136,6 +136,11 @@ pub(crate) struct FollowerStatus {
     pub upstream: Option<String>,
     /// Why the last source failed. It stays while another one works.
     pub upstream_error: Option<String>,
+    /// Whether no block has arrived since `upstream_error`, so that it can explain a delay.
+    #[serde(skip)]
+    pub is_upstream_error_current: bool,
+    #[serde(skip)]
+    pub has_configured_upstreams: bool,
     /// Since the start.
     pub upstream_failure_count: u64,
     /// Why the newest confirmation by the members failed, if it did.

@@ -10,7 +10,7 @@ use anyhow::Context;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use stockade_client::{ClientError, LogMessage, ProvenResult, SubmitOptions};
-use stockade_types::{MAX_PAYLOAD_BYTES, Message, ReplicaId, encode};
+use stockade_types::{MAX_PAYLOAD_BYTES, MAX_RESULT_BYTES, Message, ReplicaId, encode};
 
 use crate::{
     client::{ClientOptions, check_member, parse_api_url, parse_seconds},
@@ -185,7 +185,7 @@ pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> 
         let Some(mut messages) = messages else { continue };
         messages.truncate(remaining_count.try_into().unwrap_or(usize::MAX));
         remaining_count -= messages.len() as u64;
-        match print_messages(&messages, arguments.format) {
+        match print_messages(&messages, arguments.results, arguments.format) {
             // The reader, such as `head`, has what it needs.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
             result => result.context("cannot write to standard output")?,
@@ -194,10 +194,12 @@ pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> 
     Ok(())
 }
 
-fn print_messages(messages: &[LogMessage], format: OutputFormat) -> io::Result<()> {
+fn print_messages(messages: &[LogMessage], has_results: bool, format: OutputFormat) -> io::Result<()> {
     let mut output = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     for LogMessage { index, height, timestamp_ms, message, result } in messages {
         let (message_id, payload) = (message.get_id(), message.get_payload());
+        let result_error =
+            (has_results && result.is_none()).then(|| format!("the result exceeds {MAX_RESULT_BYTES} bytes"));
         if format.json {
             // Numbers, hex and base64 need no escaping.
             let payload = BASE64_STANDARD.encode(payload);
@@ -209,9 +211,13 @@ fn print_messages(messages: &[LogMessage], format: OutputFormat) -> io::Result<(
                 write!(output, r#","nonce":"{nonce}","expires_at_ms":{},"#, message.get_expiry_ms())?;
                 write!(output, r#""result":"{result}","result_proof":"{proof}""#)?;
             }
+            if let Some(message) = result_error {
+                write!(output, r#","result_error":{{"code":"too_large","message":"{message}"}}"#)?;
+            }
             writeln!(output, "}}")?;
         } else {
             let result = result.as_ref().map(|proven| format!("  result {}", format_preview(&proven.result)));
+            let result = result.or(result_error.map(|message| format!("  {message}")));
             let (size_bytes, preview) = (payload.len(), format_preview(&payload));
             writeln!(
                 output,

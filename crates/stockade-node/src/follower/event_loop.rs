@@ -80,13 +80,15 @@ impl EventLoop {
         (service, writer, api): (ServiceHost, Writer, DriverHandle),
         upstream: Arc<Upstream>,
     ) -> Self {
+        let has_configured_upstreams = !upstream.client.list_followers().is_empty();
+        let status = FollowerStatus { has_configured_upstreams, ..FollowerStatus::default() };
         Self {
             follower,
             service,
             writer,
             api,
             upstream,
-            status: FollowerStatus::default(),
+            status,
             health: Health::default(),
             storage_monitor: StorageMonitor::default(),
             result_claims: ResultClaims::new(),
@@ -235,7 +237,7 @@ impl EventLoop {
                     self.next_failure_log_at = Instant::now() + FAILURE_LOG_INTERVAL;
                     tracing::warn!(cause, "a source has failed");
                 }
-                self.status.upstream_error = Some(cause);
+                (self.status.upstream_error, self.status.is_upstream_error_current) = (Some(cause), true);
                 self.status.upstream_failure_count += 1;
             }
             Report::ServiceSnapshotFailure(cause) => {
@@ -288,6 +290,7 @@ impl EventLoop {
                 }
                 Output::Deliver(block) => {
                     self.delivered_at = Timestamp::now();
+                    self.status.is_upstream_error_current = false;
                     self.unsynced_block = self.service.has_service().then_some(block.block.summary);
                     self.api.push_event(NodeEvent::Delivered(block));
                 }

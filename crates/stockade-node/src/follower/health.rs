@@ -5,7 +5,10 @@ use std::time::Duration;
 use stockade_replica::UnreadyCause;
 use stockade_types::{Instant, READ_LEASE_DURATION};
 
-use crate::{Cause, NodeStatus, health::FollowerStatus};
+use crate::{
+    Cause, NodeStatus,
+    health::{FollowerStatus, describe_position},
+};
 
 /// As long as a member waits for a sync.
 const MAX_STORAGE_STALL: Duration = Duration::from_secs(3);
@@ -41,7 +44,14 @@ impl FollowerStatus {
         let indexes = &self.missing_result_ranges;
         let results = (!indexes.is_empty())
             .then(|| format!("the results at indexes {indexes} exist, and no source has supplied them"));
-        gap.into_iter().chain(damage).chain(results).collect()
+        let member = self
+            .upstream
+            .as_ref()
+            .filter(|source| self.has_configured_upstreams && source.starts_with("member "));
+        let fallback = member.zip(self.upstream_error.as_ref()).map(|(member, error)| {
+            format!("it copies from {member} instead of a configured upstream (the last failure was {error})")
+        });
+        gap.into_iter().chain(damage).chain(results).chain(fallback).collect()
     }
 
     pub fn find_cause(
@@ -52,8 +62,9 @@ impl FollowerStatus {
         let status = &node_status.status;
         let describe_error =
             |error: &Option<String>| error.as_ref().map(|error| format!("; {error}")).unwrap_or_default();
-        let (height, group_height, upstream_error) =
-            (status.height, status.group_height, describe_error(&self.upstream_error));
+        let upstream_error =
+            describe_error(&self.upstream_error.clone().filter(|_| self.is_upstream_error_current));
+        let height = status.height;
         Some(if node_status.is_space_low {
             (
                 Cause::DiskFull,
@@ -73,9 +84,7 @@ impl FollowerStatus {
         } else if status.unready_cause.is_some() {
             (
                 Cause::CatchingUp,
-                format!(
-                    "the follower is behind, at height {height} of at least {group_height}{upstream_error}"
-                ),
+                format!("the follower is behind, {}{upstream_error}", describe_position(status)),
             )
         } else if let Some(error) = &node_status.service.service_error {
             (Cause::ServiceUnavailable, error.clone())

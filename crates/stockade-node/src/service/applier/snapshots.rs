@@ -97,10 +97,16 @@ impl Applier {
     /// Restores a certified snapshot that includes the unreadable block at `height`, or asks for its download.
     pub(super) fn restore_snapshot(&mut self, height: u64, error: ReadError) -> Result<(), Outage> {
         let blocked_duration = self.record_blocked_height(height);
+        let is_unconfirmed = matches!(error, ReadError::Damaged { .. })
+            && self.reader.read_block(height).is_ok_and(|block| block.is_unconfirmed());
+        let cause = match is_unconfirmed {
+            true => "that block's record came from one holder, and is not confirmed".to_owned(),
+            false => error.to_string(),
+        };
         let outage = Outage::new(
             ServiceState::Restoring,
             format!(
-                "the service waits for a certified snapshot with its state, because it needs height {height}: {error}"
+                "the service waits for a certified snapshot with its state, because it needs height {height}: {cause}"
             ),
         );
         if !matches!(error, ReadError::Pruned { .. }) && blocked_duration < REPAIR_TIMEOUT {
