@@ -105,6 +105,7 @@ pub use service::{
     ArtifactVerdict, BlockOutcome, Bytes, Digest, HeldResults, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES,
     MAX_RESULT_BYTES, Membership, Message, QueryError, ReplicaId, ServiceBlock, ServiceConfig, ServiceError,
     ServiceHandle, ServiceSetupError, ServiceState, ServiceStatus, SlotId, SnapshotConfig,
+    mark_service_unchecked,
 };
 pub use setup::{
     GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, create_file, initialize_data_directory,

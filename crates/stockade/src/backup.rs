@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use stockade_node::{FollowerSettings, NodeConfig, read_key_file};
+use stockade_node::{FollowerSettings, NodeConfig, mark_service_unchecked, read_key_file};
 use stockade_recovery::{
     Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, ResultReport, UnverifiedPolicy,
     create_backup, create_follower_backup, describe_losses, list_unreadable_heights, mark_backup_complete,
@@ -324,6 +324,7 @@ struct RestoreTarget {
     storage: StorageConfig,
     retention_s: Option<u64>,
     known_epochs: EpochChain,
+    is_follower: bool,
 }
 
 /// `follower` is a data directory and a group file.
@@ -335,7 +336,12 @@ fn read_target(
         let settings = config_path.map(FollowerSettings::read_from).transpose()?.unwrap_or_default();
         let known_epochs = GroupFile::read_from(&group_file)?.epochs;
         let storage = settings.to_storage_config(data_directory, known_epochs.get_group_id())?;
-        return Ok(RestoreTarget { storage, retention_s: settings.snapshots.retention_s, known_epochs });
+        return Ok(RestoreTarget {
+            storage,
+            retention_s: settings.snapshots.retention_s,
+            known_epochs,
+            is_follower: true,
+        });
     }
     let config_path = config_path.context("--config or --data-directory is required")?;
     ensure!(
@@ -344,7 +350,7 @@ fn read_target(
         config_path.display()
     );
     let LocalMember { storage, retention_s, known_epochs, .. } = load_member(config_path)?.1;
-    Ok(RestoreTarget { storage, retention_s, known_epochs })
+    Ok(RestoreTarget { storage, retention_s, known_epochs, is_follower: false })
 }
 
 /// Also returns the heights that the backup cannot supply, and its damaged state.
@@ -354,12 +360,17 @@ fn restore_target(
     allows_pruned: bool,
     policy: UnverifiedPolicy,
 ) -> anyhow::Result<(RestoreReport, HeightRanges, Vec<String>)> {
+    let mark_new_log = |restored: &RestoreReport| match target.is_follower && restored.was_empty {
+        true => mark_service_unchecked(&target.storage.directory),
+        false => Ok(()),
+    };
     let opened = OpenedBackup::open(directory, &target.known_epochs);
     let backup = match opened.with_context(|| format!("--backup {}", directory.display()))? {
         OpenedBackup::Usable(backup) => backup,
         OpenedBackup::Stateless(backup) => {
             let damaged_heights = backup.list_damaged_heights();
             let restored = restore_stateless_backup(backup, &target.storage, target.retention_s, policy)?;
+            mark_new_log(&restored)?;
             return Ok((restored, damaged_heights, Vec::new()));
         }
     };
@@ -380,6 +391,7 @@ fn restore_target(
          --allow-pruned accepts the gap"
     );
     let restored = restore_with_policy(&backup, &target.storage, target.retention_s, policy)?;
+    mark_new_log(&restored)?;
     Ok((restored, report.list_unusable_heights(), list_damaged_state(&report)))
 }
 

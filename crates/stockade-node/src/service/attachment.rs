@@ -109,11 +109,6 @@ impl Attachment {
         let progress = Arc::new(Progress::new(&config.service, reader.get_final_height(), findings));
         let replay_pin = ReplayPin::open(&config.data_directory, &progress)
             .map_err(|(path, cause)| ServiceSetupError::Findings { path, cause })?;
-        let state_origin = match key {
-            Some(_) => StateOrigin::default(),
-            None => StateOrigin::open(&config.data_directory, reader.get_final_height() == 0)
-                .map_err(|(path, cause)| ServiceSetupError::Findings { path, cause })?,
-        };
         // Before its first block, the service needs to know which snapshots are certified, and which are required.
         progress.set_paused(true);
         notifier.send_notification(Notification::Service(ServiceNotification::Attached));
@@ -152,7 +147,7 @@ impl Attachment {
             result_history: ResultHistory::default(),
             local_snapshots: LocalSnapshots::open(&config.data_directory),
             replay_pin,
-            state_origin,
+            state_origin: StateOrigin::new(&config.data_directory),
             executor: LogExecutor::new(epochs.get_genesis().clone()),
         };
         let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;

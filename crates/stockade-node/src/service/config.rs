@@ -72,6 +72,8 @@ pub enum ServiceSetupError {
     ResultDirectory { path: PathBuf, cause: io::Error },
     #[error("cannot read {path}: {cause}; delete it, and reset the service's state")]
     Findings { path: PathBuf, cause: io::Error },
+    #[error("cannot write {path}: {cause}")]
+    Marker { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Artifacts(#[from] super::ArtifactError),
     #[error("cannot start a thread for the service: {0}")]

@@ -110,6 +110,9 @@ impl ServiceHost {
         reader: Reader,
         notifier: &Notifier,
     ) -> Result<Self, ServiceSetupError> {
+        if identity.0.is_none() && reader.get_final_height() == 0 {
+            super::mark_service_unchecked(&config.data_directory)?;
+        }
         let service = Service::from_config(config, identity.0.map(|_| config.replica), embedded, &reader)?;
         let path = config.data_directory.join(SNAPSHOT_DIRECTORY);
         let (stored_snapshots, store) = SnapshotStore::open(path.clone())

@@ -31,6 +31,7 @@ pub use application::{
     Application, BlockOutcome, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES, QueryError, ServiceBlock,
     ServiceError,
 };
+pub use applier::mark_service_unchecked;
 pub use bytes::Bytes;
 pub(crate) use call::{ProofNeed, ServiceAnswer, ServiceCallError};
 pub use config::{ServiceConfig, ServiceSetupError, SnapshotConfig};

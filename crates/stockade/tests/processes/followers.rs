@@ -409,6 +409,7 @@ fn follower_that_is_the_only_archive_is_restored_from_its_own_backup() {
     let command = format!("{command} --group group.toml --data-directory replica-{FOLLOWER}/data");
     for was_empty in [true, false] {
         assert_eq!(run_json_command(&path, &command)["was_empty"], was_empty);
+        assert!(path.join(format!("replica-{FOLLOWER}/data/unchecked-service.json")).exists());
         group.start_follower(FOLLOWER, "--config settings.toml");
         wait_until_served(&group, FOLLOWER, &reply);
         wait_until_served(&group, FOLLOWER, &group.save_message(0, &create_request(b"after the restore")));

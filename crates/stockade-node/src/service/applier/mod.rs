@@ -35,6 +35,7 @@ use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
 use stockade_types::{Digest, EpochChain};
 
+pub use self::state_origin::mark_service_unchecked;
 pub(super) use self::{
     local_snapshots::LocalSnapshots, queries::OVERSIZED_ANSWER, replay_pin::ReplayPin,
     state_origin::StateOrigin,

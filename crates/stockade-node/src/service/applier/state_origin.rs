@@ -5,37 +5,39 @@
 //! Rationale: a service reports only a height. Members compare their state digests, and followers have no such check.
 
 use std::{
-    fs, io,
+    fs,
     path::{Path, PathBuf},
 };
 
 use stockade_types::EpochChain;
 
-use super::super::{ServiceState, findings::write_json, state::Outage};
+use super::super::{ServiceSetupError, ServiceState, findings::write_json, state::Outage};
 
-/// It exists from a follower's first start until its service has reported a height that is known to be of this history.
+/// It exists from the creation of a follower's log until its service has reported a height that is known to be of this history.
 const MARKER_FILE: &str = "unchecked-service.json";
 
-#[derive(Default)]
 pub struct StateOrigin {
-    /// `None` at a member.
-    marker_path: Option<PathBuf>,
+    marker_path: PathBuf,
+}
+
+/// Call it for a follower's `data_directory` whose log is new or restored. Its service must then report a height that no
+/// recovery can have abandoned.
+pub fn mark_service_unchecked(data_directory: &Path) -> Result<(), ServiceSetupError> {
+    let path = data_directory.join(MARKER_FILE);
+    write_json(&path, &()).map_err(|cause| ServiceSetupError::Marker { path, cause })
 }
 
 impl StateOrigin {
-    pub fn open(data_directory: &Path, is_log_empty: bool) -> Result<Self, (PathBuf, io::Error)> {
-        let path = data_directory.join(MARKER_FILE);
-        if is_log_empty {
-            write_json(&path, &()).map_err(|cause| (path.clone(), cause))?;
-        }
-        Ok(Self { marker_path: Some(path) })
+    pub fn new(data_directory: &Path) -> Self {
+        Self { marker_path: data_directory.join(MARKER_FILE) }
     }
 
     /// `epochs` must include those that began up to the service's `height`.
     pub(super) fn check_height(&self, height: u64, epochs: &EpochChain) -> Result<(), Outage> {
-        let Some(path) = self.marker_path.as_ref().filter(|path| path.try_exists().unwrap_or(true)) else {
+        let path = &self.marker_path;
+        if !path.try_exists().unwrap_or(true) {
             return Ok(());
-        };
+        }
         let kept_height = epochs.list_last_kept_heights().into_values().min().unwrap_or(u64::MAX);
         if height > kept_height {
             let message = format!(

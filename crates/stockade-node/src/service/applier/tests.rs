@@ -146,7 +146,7 @@ fn create_applier(
         recorder: ResultRecorder::new(results.store.clone()),
         local_snapshots: LocalSnapshots::open(&results.data_directory),
         replay_pin: ReplayPin::open(&results.data_directory, &progress).unwrap(),
-        state_origin: StateOrigin::default(),
+        state_origin: StateOrigin::new(&results.data_directory),
         results,
         application: service.clone(),
         group_id: Digest::ZERO,
