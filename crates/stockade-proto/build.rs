@@ -12,6 +12,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     tonic_prost_build::configure()
         .bytes(".")
         .extern_path(".stockade.v1.SubmissionBatch", "crate::SubmissionBatch")
+        .codec_path("crate::codec::BoundedCodec")
         .build_transport(false)
         .compile_fds(descriptors)?;
     Ok(())

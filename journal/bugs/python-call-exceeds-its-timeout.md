@@ -11,6 +11,8 @@ A model tester showed six cases on processes. The common cause was work, or a fu
 | With grpcio 1.60 and 1.76, 2 MB of gzip took up to 4 GiB | Decompression is disabled |
 | A message that every member refused late ended as `outcome_unknown` | The first attempt was cancelled at the hedge delay, so its refusal never arrived. It now continues in a worker |
 
+The Rust library also counts a reply's fields before decoding it, since 4 MiB of empty sections would take over 400 MB (calculated). In Python that scan would cost as much as verifying a page, so only the 4 MiB bound its parser.
+
 **Cost.** A read of many pages now fails at `timeout_s`; it had one timeout per page. Each small submission and each poll passes through a reused thread.
 
-**Tests.** `test_hostile_replies.py`, `test_reports_busy_if_every_member_replies_busy_after_a_deferral`.
+**Tests.** `refuses_too_many_fields_at_each_depth`, the two `mutated_replies_of_one_member_change_no_answer` (`STOCKADE_MUTATION_SEEDS` sets their length), `test_hostile_replies.py`, `test_reports_busy_if_every_member_replies_busy_after_a_deferral`.

@@ -1,6 +1,7 @@
 //! The code generated from `stockade.proto` and `replication.proto`, and the limits that both ends share.
 
 mod block_item;
+mod codec;
 mod transcript;
 
 pub use block_item::{BlockItem, MAX_STREAMED_PROOF_SUMMARIES};
