@@ -115,3 +115,18 @@ def test_claims_of_upload_progress_extend_only_one_attempt_of_a_message(client):
             SimpleNamespace(started_at=started_at), pb.ResultBatch(partial_batch_bytes=1)
         )
     assert submission._hedge_time < now
+
+
+def test_chunks_leave_a_member_that_stays_below_the_hedge_delay(create_mocked_client):
+    def delay_receipts(forward, requests, context):
+        delayed.append(requests)
+        time.sleep(3)
+        return forward(requests)
+
+    delayed = []
+    client = create_mocked_client({"SubmitStream": delay_receipts}, **LONG_TIMEOUTS)
+    # Each payload is one chunk, and the first chunk of a call goes to the first member.
+    client.submit_messages([bytes(300_000)] * 4)
+    for _ in range(5):
+        client.submit_messages([b"first", b"second"])
+    assert len(delayed) < 6

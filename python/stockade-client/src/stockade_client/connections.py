@@ -35,7 +35,7 @@ from .failures import (
     list_claimants,
 )
 from .group import Group, decode_block_proof, decode_summaries
-from .latencies import LatencyRanking
+from .latencies import ChunkDurations, LatencyRanking
 from .lateness import LateMembers
 from .messages import Message
 from .options import ClientOptions
@@ -108,7 +108,7 @@ class Connections:
         self.exact_query_permits = threading.Semaphore(MAX_EXACT_QUERIES)
         self.pace = BlockPace()
         self.lateness = LateMembers(self.pace)
-        self.latencies = LatencyRanking()
+        self.latencies, self.chunk_durations = LatencyRanking(), ChunkDurations()
         self.copy_pacers: defaultdict[int, CopyPacer] = defaultdict(CopyPacer)
         self.has_connected = False
         # When a large upload last showed that the uplink is fast.
@@ -138,7 +138,7 @@ class Connections:
     def close_channels(self) -> None:
         self._channels.close_all()
 
-    def rank_replicas(self, rotation: int = 0, *, is_large: bool = False) -> list[int]:
+    def rank_replicas(self, rotation: int = 0, *, is_large: bool = False, is_chunk: bool = False) -> list[int]:
         """Return the members in this client's random order, rotated by `rotation`; late, busy, avoided last."""
         now = time.monotonic()
         replicas = sorted((item.replica for item in self.group.get_newest_epoch().members), key=self._ranks.__getitem__)
@@ -147,6 +147,8 @@ class Connections:
             [replica for replica in replicas if end_times[replica] <= now],
             self.list_late_replicas(is_large=is_large),
         )
+        if is_chunk:
+            late |= self.chunk_durations.list_slow_replicas(self.group.get_newest_epoch().get_max_faulty())
         preferred = [replica for replica in usable if replica not in late]
         avoided = sorted((replica for replica in replicas if end_times[replica] > now), key=end_times.__getitem__)
         offset = rotation % max(len(preferred), 1)

@@ -1,11 +1,13 @@
-"""Chooses the entry replica of a small message by measured latency.
+"""Chooses entry replicas by measured latency.
 
-Invariant: f + 1 members are measured, so one of them is correct, and none that is clearly slower gets more than its
-probes. Those are below 0.5% of the messages.
+Invariant: for small messages, f + 1 members are measured, so one of them is correct, and none that is clearly slower
+gets more than its probes. Those are below 0.5% of the messages. Chunks rotate over all members but the f slowest.
 Memory: constant per member.
 """
 
+import statistics
 import threading
+import time
 
 from .copies import LATENCY_MARGIN_S
 
@@ -13,6 +15,8 @@ from .copies import LATENCY_MARGIN_S
 FIRST_PROBE_PERIOD = 6
 # Afterwards, each of them gets a message at least with this period times their number.
 PROBE_PERIOD = 200
+# A slow chunk delays the later ones. Its member is skipped for this multiple of its duration, times f + 1.
+CHUNK_AVOIDANCE_FACTOR = 20
 
 
 class LatencyRanking:
@@ -40,3 +44,26 @@ class LatencyRanking:
                 choices[:0] = [item for item in candidates if self._used_at.get(item, oldest_count) <= oldest_count]
             self._used_at[choices[0]] = self._message_count
             return choices[0]
+
+
+class ChunkDurations:
+    """Finds the members whose last chunk took over twice as long as the median member's, relative to its size."""
+
+    def __init__(self) -> None:
+        # By replica: the duration as a share of the chunk's hedge delay, the duration, and the time of the receipt.
+        self._samples: dict[int, tuple[float, float, float]] = {}
+
+    def record_chunk(self, replica: int, duration_s: float, hedge_delay_s: float) -> None:
+        self._samples[replica] = duration_s / hedge_delay_s, duration_s, time.monotonic()
+
+    def list_slow_replicas(self, max_faulty: int) -> set[int]:
+        if not (samples := self._samples.copy()):
+            return set()
+        now, median_share = time.monotonic(), statistics.median_low(share for share, _, _ in samples.values())
+        slow = [
+            (share, replica)
+            for replica, (share, duration_s, received_at) in samples.items()
+            if share * (duration_s - LATENCY_MARGIN_S) > 2 * median_share * duration_s
+            and now - received_at < CHUNK_AVOIDANCE_FACTOR * (max_faulty + 1) * duration_s
+        ]
+        return {replica for _, replica in sorted(slow, reverse=True)[:max_faulty]}

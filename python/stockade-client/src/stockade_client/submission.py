@@ -263,7 +263,9 @@ class ChunkSubmission:
         excluded = {tag: self._list_excluded_replicas(tag) for tag in self._pending} if self._claimants else {}
         skipped = {stream.replica for stream in self._attempts}
         skipped |= set.intersection(*excluded.values()) if excluded else set()
-        ranked = self._connections.rank_replicas(self._rotation, is_large=self._has_large_message())
+        ranked = self._connections.rank_replicas(
+            self._rotation, is_large=self._has_large_message(), is_chunk=not self._is_small
+        )
         replicas = [replica for replica in ranked if replica not in skipped]
         if not replicas:
             return now + RETRY_DELAY_S
@@ -437,6 +439,10 @@ class ChunkSubmission:
         unanswered.difference_update(tags)
         self._pending.difference_update(tags)
         self._is_saved_by_copy = stream is self._copy and not self._pending
+        if not (self._pending or self._is_small) and len(self._attempts) == 1:
+            hedge_delay_s = self._options.hedge_delay_s + self._upload_bytes * FIRST_TRANSFER_S_PER_BYTE
+            duration_s = stream.received_at - stream.started_at
+            self._connections.chunk_durations.record_chunk(stream.replica, duration_s, hedge_delay_s)
         for earlier_stream, earlier_tags in self._attempts.items():
             if earlier_stream is stream:
                 break
