@@ -414,7 +414,9 @@ class ChunkSubmission:
         elif response.partial_batch_bytes and now - connections.fast_upload_at >= FAST_UPLINK_LIFETIME_S:
             self._extended_since = self._extended_since or stream.started_at
             latest_time = self._extended_since + self._upload_bytes * ATTEMPT_TIMEOUT_S_PER_BYTE
-            self._hedge_time = max(self._hedge_time, min(now, latest_time) + UPLOAD_PROGRESS_LIFETIME_S)
+            # A hedge needs the last third of the lifetime, and hardly delays the end of a true upload.
+            end_time = self._extended_since + self._options.lifetime_s * 2 / 3
+            self._hedge_time = max(self._hedge_time, min(min(now, latest_time) + UPLOAD_PROGRESS_LIFETIME_S, end_time))
 
     def _handle_saved(self, stream: Stream, saved: pb.SavedGroup) -> None:
         unanswered = self._attempts[stream]
