@@ -28,7 +28,10 @@ async fn message_is_saved_by_the_one_member_that_does_not_refuse_it() {
 
 #[tokio::test(start_paused = true)]
 async fn message_that_every_member_refuses_ends_as_busy() {
-    let group = start_deferring_group(&[Behavior::RefuseSubmissions(ErrorCode::Busy); 4]);
-    let outcome = submit_to_first_replica(&group.create_client(ClientConfig::default())).await;
-    assert!(matches!(outcome.result, Err(ClientError::Busy { .. })), "{outcome:?}");
+    // The client's choices and pauses are random.
+    for _ in 0..100 {
+        let group = start_deferring_group(&[Behavior::RefuseSubmissions(ErrorCode::Busy); 4]);
+        let outcome = submit_to_first_replica(&group.create_client(ClientConfig::default())).await;
+        assert!(matches!(outcome.result, Err(ClientError::Busy { .. })), "{outcome:?}");
+    }
 }
