@@ -62,6 +62,8 @@ pub struct PeerStats {
     pub queue_drops: u64,
     /// The last value of [`Event::RoundTrip`].
     pub rtt: Duration,
+    /// The newest round trip, including the queues on the path.
+    pub loaded_rtt: Duration,
     /// Current path MTU, as UDP payload.
     pub udp_payload_bytes: u16,
     /// Of about the last thousand datagram packets to the peer, as the peer reports it.

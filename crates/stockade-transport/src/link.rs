@@ -559,6 +559,7 @@ impl Link {
         stats.loss_percent = self.datagrams.get_loss_percent();
         stats.pacing_bytes_per_s = self.pacer.get_background_bytes_per_s();
         stats.rtt = self.monitor.get_recent_rtt();
+        stats.loaded_rtt = self.monitor.get_loaded_rtt();
         self.datagrams.reordering_window.update_bounds(stats.rtt, now);
         // A full host would otherwise pay for four sends and four receives per second on each link that it hardly uses.
         let is_idle = self.stream_bytes_since_feedback == 0 && !self.datagrams.feedback.has_news();

@@ -297,6 +297,11 @@ impl PathMonitor {
         self.period_rtts[0].min(self.period_rtts[1])
     }
 
+    /// Returns the lowest sample of the last round, which follows a queue without the delay of [`Self::get_recent_rtt`].
+    pub fn get_loaded_rtt(&self) -> Duration {
+        self.last_round.base_rtt + self.last_round.queue_delay
+    }
+
     /// Returns the last round, unless the link has had no sample for several round trips since.
     pub fn get_current_round(&self, now: Instant) -> Option<&Round> {
         let max_age = 2 * self.last_round.base_rtt + 4 * MIN_ROUND;

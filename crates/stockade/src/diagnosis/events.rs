@@ -1,7 +1,7 @@
 //! The recent events that `f + 1` members have observed, and the latency rises of fewer members.
 //!
 //! Time: members' clocks differ, so events are matched by their content, and dated by the `f + 1`th newest report.
-//! Outages must also be simultaneous, because every member has one during a rolling restart.
+//! Outages and latency rises must also be simultaneous, because every member has one during a rolling restart.
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive};
 
@@ -124,6 +124,16 @@ fn find_simultaneous_outages<'a>(
         .max_by_key(Reports::len)
 }
 
+/// Returns the rises around the `witness_count`th newest one. Those at other times have other reasons and other texts.
+fn select_simultaneous_rises(mut reports: Reports, witness_count: usize) -> Option<Reports> {
+    let unix_ms = select_attested(reports.values().map(|event| event.last_unix_ms), witness_count)?;
+    reports.retain(|_, event| {
+        event.first_unix_ms.saturating_sub(MAX_REPORT_SKEW_MS) <= unix_ms
+            && unix_ms <= event.last_unix_ms.saturating_add(MAX_REPORT_SKEW_MS)
+    });
+    Some(reports)
+}
+
 /// Returns up to [`MAX_EVENTS`], newest first.
 pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<GroupEvent> {
     let mut reports = BTreeMap::<_, Reports>::new();
@@ -137,6 +147,7 @@ pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<Grou
             EventKind::Outage if reports.len() >= witness_count => {
                 find_simultaneous_outages(views, cause, witness_count)?
             }
+            EventKind::LatencyRise => select_simultaneous_rises(reports, witness_count)?,
             _ => reports,
         };
         let unix_ms = select_attested(reports.values().map(|event| event.last_unix_ms), witness_count)?;

@@ -479,6 +479,16 @@ fn lists_the_recent_latency_rises_that_no_group_event_describes() {
 }
 
 #[test]
+fn latency_rises_at_different_times_are_no_group_event() {
+    let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+        view["events"] = json!([{"kind": "latency_rise", "cause": "pause", "message": "p99 rose",
+                                 "first_unix_ms": 60_000 * observer, "last_unix_ms": 60_000 * observer}]);
+    });
+    let diagnosis = diagnose_views(&views);
+    assert_eq!((diagnosis.events.len(), diagnosis.local_latency_rises.len()), (0, MEMBER_COUNT));
+}
+
+#[test]
 fn advises_another_leader_only_if_it_lowers_the_latency_by_a_tenth() {
     let find_advice = |distant_round_trip_ms: f64| {
         let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {

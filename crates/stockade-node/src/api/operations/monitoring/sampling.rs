@@ -59,7 +59,7 @@ fn build_observation(
 
 fn compute_median_round_trip_ms(node_status: &NodeStatus) -> f64 {
     let links = node_status.links.iter().filter(|(_, link)| link.is_connected);
-    let mut round_trips: Vec<_> = links.map(|(_, link)| link.rtt).collect();
+    let mut round_trips: Vec<_> = links.map(|(_, link)| link.loaded_rtt).collect();
     round_trips.sort_unstable();
     round_trips.get(round_trips.len().saturating_sub(1) / 2).map_or(0.0, |rtt| rtt.as_secs_f64() * 1e3)
 }
