@@ -14,5 +14,7 @@ A model tester showed six cases on processes. The common cause was work, or a fu
 The Rust library also counts a reply's fields before decoding it, since 4 MiB of empty sections would take over 400 MB (calculated). In Python that scan would cost as much as verifying a page, so only the 4 MiB bound its parser.
 
 **Cost.** A read of many pages now fails at `timeout_s`; it had one timeout per page. Each small submission and each poll passes through a reused thread.
+In three alternating runs against four local members on four shared cores, `0b23896e`'s library and this one both had a p50 of 40 ms. They took 2.5 to 3.3 and 3.0 to 3.3 ms of CPU per message,
+and saved 28,000 to 55,000 and 37,000 to 47,000 messages/s in bulk.
 
 **Tests.** `refuses_too_many_fields_at_each_depth`, the two `mutated_replies_of_one_member_change_no_answer` (`STOCKADE_MUTATION_SEEDS` sets their length), `test_hostile_replies.py`, `test_reports_busy_if_every_member_replies_busy_after_a_deferral`.
