@@ -9,6 +9,4 @@ Beside at most `f` running services it takes 3 s longer, until the last statemen
 
 **Tests.** `stopped_services_leave_the_rate_to_the_running_ones`, `service_in_an_outage_withdraws_its_estimate_until_it_applies_a_block`.
 
-**Cost.** A stopped service now counts as one of the `f` faults. Beside it, a hostile leader's filler has no limit (`filler_of_a_leader_beside_a_stopped_service_leaves_the_running_ones_current`), and so has any filler while at most `f` services run.
-
-**What remains.** `f + 1` services whose calls never return still lower the rate (`unresponsive_services_leave_the_rate_to_the_running_ones`).
+**Cost.** A stopped service now counts as one of the `f` faults. Filler has no limit while at most `f` services run. [A hostile leader's filler](leader-filler-makes-services-lag.md) and [unresponsive services](unresponsive-services-lower-the-rate.md) were fixed later.

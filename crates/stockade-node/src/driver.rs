@@ -265,6 +265,7 @@ impl<P: Protocol> Driver<P> {
     }
 
     fn handle_submissions(&mut self, now: Now, refusal: Option<Admission>) {
+        self.service.release_deferred_messages(now, refusal.is_none(), (&mut self.protocol, &self.api));
         for submission in self.api.take_submissions() {
             match submission {
                 Submission::Messages { token, messages, precedence }

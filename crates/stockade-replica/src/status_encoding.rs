@@ -11,7 +11,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_consensus::{PeerState, Phase, ServiceCapacity, ServiceStatement, Vote};
+use stockade_consensus::{PeerState, Phase, ServiceCapacity, ServiceEstimate, ServiceStatement, Vote};
 use stockade_types::{RecoveryId, read_varint, write_varint};
 
 use crate::wire::Status;
@@ -51,8 +51,23 @@ fn read_vote(base_height: u64, reader: &mut impl Read) -> io::Result<Vote> {
     })
 }
 
-fn read_capacity(reader: &mut impl Read) -> io::Result<ServiceCapacity> {
-    Ok(ServiceCapacity { message_time_ns: read_varint(reader)?, max_wait_ms: read_varint(reader)? })
+fn write_service_statement(statement: &ServiceStatement, writer: &mut impl Write) -> io::Result<()> {
+    let ServiceStatement { own, derived, group, excused_members } = statement;
+    write_varint(&(u64::from(own.capacity.message_time_ns) << 1 | u64::from(own.is_provisional)), writer)?;
+    own.capacity.max_wait_ds.serialize(writer)?;
+    [derived, group].map(|capacity| (capacity.message_time_ns, capacity.max_wait_ds)).serialize(writer)?;
+    write_varint(excused_members, writer)
+}
+
+fn read_service_statement(reader: &mut impl Read) -> io::Result<ServiceStatement> {
+    let to_capacity = |(message_time_ns, max_wait_ds)| ServiceCapacity { message_time_ns, max_wait_ds };
+    let own_bits: u64 = read_varint(reader)?;
+    let own_time_ns =
+        (own_bits >> 1).try_into().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+    let capacity = to_capacity((own_time_ns, u8::deserialize_reader(reader)?));
+    let [derived, group] = <[(u32, u8); 2]>::deserialize_reader(reader)?.map(to_capacity);
+    let own = ServiceEstimate { capacity, is_provisional: own_bits & 1 == 1 };
+    Ok(ServiceStatement { own, derived, group, excused_members: read_varint(reader)? })
 }
 
 fn read_optional<T: BorshDeserialize>(is_present: bool, reader: &mut impl Read) -> io::Result<Option<T>> {
@@ -103,10 +118,7 @@ impl BorshSerialize for Status {
         echo_ms.iter().try_for_each(|echo_ms| echo_ms.serialize(writer))?;
         acknowledged.iter().flatten().try_for_each(|sequence| write_varint(sequence, writer))?;
         batch.iter().try_for_each(|batch| batch.serialize(writer))?;
-        (services.iter().flat_map(|statement| [statement.own, statement.group]))
-            .flat_map(|capacity| [capacity.message_time_ns, capacity.max_wait_ms.into()])
-            .try_for_each(|value| write_varint(&value, writer))?;
-        services.iter().try_for_each(|statement| write_varint(&statement.excused_members, writer))?;
+        services.iter().try_for_each(|statement| write_service_statement(statement, writer))?;
         votes.iter().try_for_each(|vote| write_vote(vote, height, writer))
     }
 }
@@ -173,14 +185,7 @@ impl BorshDeserialize for Status {
                 false => None,
             },
             batch: read_optional(has_batch, reader)?,
-            services: match has_services {
-                true => Some(ServiceStatement {
-                    own: read_capacity(reader)?,
-                    group: read_capacity(reader)?,
-                    excused_members: read_varint(reader)?,
-                }),
-                false => None,
-            },
+            services: has_services.then(|| read_service_statement(reader)).transpose()?,
             votes: (0..vote_count).map(|_| read_vote(position.height, reader)).collect::<Result<_, _>>()?,
         })
     }

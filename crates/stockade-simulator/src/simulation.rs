@@ -235,8 +235,8 @@ impl Simulation {
     }
 
     /// Tells the replica of `host` the load that its service accepts.
-    pub fn report_service_capacity(&mut self, host: HostId, capacity: stockade_replica::ServiceCapacity) {
-        self.push_input(host, Input::ServiceCapacity(capacity));
+    pub fn report_service_capacity(&mut self, host: HostId, estimate: stockade_replica::ServiceEstimate) {
+        self.push_input(host, Input::ServiceCapacity(estimate));
     }
 
     /// Tells the replica of `host` that its event loop has waited for a core for `waiting_share` of the last second.

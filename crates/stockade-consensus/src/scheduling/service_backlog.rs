@@ -1,11 +1,11 @@
 //! Measures the replica's own service, and derives the capacity that the replica states for it.
 //!
 //! Invariants:
-//! - A service that keeps up states its measured rate. Until it has begun a message, it states no limit.
+//! - A service that keeps up states its measured rate. Until it has applied a message, it states [`INITIAL_MESSAGE_TIME`].
 //! - A service that falls behind states less, down to [`MIN_RATE_FRACTION`] of that. This corrects for the time that it
 //!   spends on empty blocks, queries and snapshots, and drains what was ordered at a rate that proved too high.
 //! - Refusals cannot preserve the estimate that causes them: the first cheap messages after a pause outweigh it, and a
-//!   service that applies no blocks withdraws it.
+//!   service that applies no blocks marks it as provisional, and withdraws it during an outage.
 //!
 //! Memory: constant.
 
@@ -13,8 +13,12 @@ use std::time::Duration;
 
 use stockade_types::DeliverySummary;
 
-use super::ServiceCapacity;
+use super::{ServiceCapacity, ServiceEstimate};
 
+/// With the default wait, the members admit 160 messages before the first of them is measured.
+const INITIAL_MESSAGE_TIME: Duration = Duration::from_millis(25);
+/// A call is overdue once it has taken [`MIN_WAIT`] plus this multiple of the measured time of its messages.
+const OVERDUE_TIME_FACTOR: f64 = 4.0;
 /// The time per message is the mean over about this much of the service's work. No block counts for more, so cheap
 /// messages soon outweigh one slow block.
 const AVERAGED_DURATION: Duration = Duration::from_secs(1);
@@ -44,9 +48,16 @@ struct WorkSums {
 }
 
 impl WorkSums {
-    /// Returns 0 without a message.
+    fn has_messages(self) -> bool {
+        self.message_count > 0.0
+    }
+
+    /// Returns at least 1 ns, since 0 states no limit.
     fn get_message_time_s(self) -> f64 {
-        if self.message_count > 0.0 { self.duration_s / self.message_count } else { 0.0 }
+        match self.has_messages() {
+            true => (self.duration_s / self.message_count).max(1e-9),
+            false => INITIAL_MESSAGE_TIME.as_secs_f64(),
+        }
     }
 }
 
@@ -145,16 +156,32 @@ impl ServiceBacklog {
 
     /// Returns the capacity of a service that applies no blocks, and so neither drains a backlog nor corrects its
     /// estimate. After [`OUTAGE_ESTIMATE_LIFETIME`] it states no limit, which leaves the rate to the running services.
-    pub fn get_outage_capacity(&self, max_lag: Duration) -> ServiceCapacity {
-        if self.get_block_time_since(self.stalled_since_ms) > OUTAGE_ESTIMATE_LIFETIME {
-            create_capacity(0.0, max_lag)
-        } else {
-            self.get_measured_capacity(max_lag)
+    pub fn get_outage_estimate(&self, max_lag: Duration) -> ServiceEstimate {
+        let capacity = match self.get_block_time_since(self.stalled_since_ms) > OUTAGE_ESTIMATE_LIFETIME {
+            true => create_capacity(0.0, max_lag),
+            false => self.get_measured_capacity(max_lag),
+        };
+        ServiceEstimate { capacity, is_provisional: true }
+    }
+
+    /// Returns the estimate of a service that has been applying the started block, if any, for `applying_duration`.
+    pub fn get_estimate(
+        &self,
+        applying_duration: Duration,
+        max_lag: Duration,
+        max_lag_blocks: u64,
+    ) -> ServiceEstimate {
+        let started_count = self.started.map_or(0, |summary| summary.message_count);
+        let expected_s = f64::from(started_count) * self.work[0].get_message_time_s();
+        let is_overdue =
+            applying_duration.saturating_sub(MIN_WAIT).as_secs_f64() > OVERDUE_TIME_FACTOR * expected_s;
+        ServiceEstimate {
+            capacity: self.get_capacity(applying_duration, max_lag, max_lag_blocks),
+            is_provisional: is_overdue || !self.work[0].has_messages(),
         }
     }
 
-    /// Returns the capacity of a service that has been applying the started block, if any, for `applying_duration`.
-    pub fn get_capacity(
+    fn get_capacity(
         &self,
         applying_duration: Duration,
         max_lag: Duration,
@@ -184,8 +211,8 @@ impl ServiceBacklog {
 }
 
 fn create_capacity(message_time_s: f64, max_lag: Duration) -> ServiceCapacity {
-    let max_wait_ms = (max_lag / LAG_PER_WAIT).clamp(MIN_WAIT, MAX_WAIT).as_millis() as u16;
-    ServiceCapacity { message_time_ns: (message_time_s * 1e9) as u32, max_wait_ms }
+    let max_wait_ds = ((max_lag / LAG_PER_WAIT).clamp(MIN_WAIT, MAX_WAIT).as_millis() / 100) as u8;
+    ServiceCapacity { message_time_ns: (message_time_s * 1e9).round() as u32, max_wait_ds }
 }
 
 #[cfg(test)]
@@ -298,11 +325,11 @@ mod tests {
             log.backlog.reset_position();
             log.timestamp_ms += 2_000;
             log.deliver_block(1);
-            assert_eq!(log.backlog.get_outage_capacity(MAX_LAG).message_time_ns, expected_time_ns);
+            assert_eq!(log.backlog.get_outage_estimate(MAX_LAG).capacity.message_time_ns, expected_time_ns);
         }
         log.backlog.record_applied_block(&first_unapplied, Duration::from_millis(500));
         log.deliver_block(1);
-        assert!(log.backlog.get_outage_capacity(MAX_LAG).is_limited());
+        assert!(log.backlog.get_outage_estimate(MAX_LAG).capacity.is_limited());
     }
 
     #[test]
@@ -320,7 +347,21 @@ mod tests {
         let mut log = Log::default();
         let summary = log.deliver_block(100);
         log.backlog.record_started_block(&summary);
-        assert_eq!(log.get_rate(Duration::from_millis(500)), 200);
+        assert_eq!(log.get_rate(Duration::from_millis(500)), 40);
+        assert_eq!(log.get_rate(Duration::from_secs(5)), 20);
+    }
+
+    #[test]
+    fn estimate_is_provisional_before_the_first_message_and_during_an_overdue_call() {
+        let mut log = Log::default();
+        let is_provisional = |log: &Log, applying_s| {
+            log.backlog.get_estimate(Duration::from_secs(applying_s), MAX_LAG, 200).is_provisional
+        };
+        assert!(is_provisional(&log, 0));
+        log.apply_block(10, Duration::from_millis(10));
+        let summary = log.deliver_block(1_000);
+        log.backlog.record_started_block(&summary);
+        assert_eq!([0, 4, 5].map(|applying_s| is_provisional(&log, applying_s)), [false, false, true]);
     }
 
     #[test]

@@ -4,7 +4,9 @@
 //! - `f` members can neither raise a derived capacity above that of a correct member's service, nor lower it below
 //!   [`MIN_RATE_PERCENT`] of that.
 //! - Whatever they tell to whom, each correct member's `guaranteed` capacity is at most each correct leader's `enforced`
-//!   one, and that is at most each correct member's `tolerated` one. So a member repeats the capacity that it derives.
+//!   one, and that is at most each correct member's `tolerated` one. So the members state what they derive, in two rounds.
+//! - Once `f + 1` correct members state a limit, none of the three exceeds it, even if the leader is among the liars.
+//! - A provisional estimate limits the group only while `f + 1` measured ones do not refute it.
 //!
 //! Memory: constant.
 
@@ -23,14 +25,14 @@ const MIN_RATE_PERCENT: u64 = 80;
 pub struct ServiceCapacity {
     /// The reciprocal of its rate, or 0 for no limit.
     pub message_time_ns: u32,
-    /// How long an admitted message may wait for it.
-    pub max_wait_ms: u16,
+    /// How long an admitted message may wait for it, in tenths of a second.
+    pub max_wait_ds: u8,
 }
 
 /// That of a member without a service.
 impl Default for ServiceCapacity {
     fn default() -> Self {
-        Self { message_time_ns: 0, max_wait_ms: u16::MAX }
+        Self { message_time_ns: 0, max_wait_ds: u8::MAX }
     }
 }
 
@@ -40,7 +42,7 @@ impl ServiceCapacity {
     }
 
     pub fn get_max_wait(self) -> Duration {
-        Duration::from_millis(self.max_wait_ms.into())
+        Duration::from_millis(100 * u64::from(self.max_wait_ds))
     }
 
     /// Returns the number of messages that take `duration`, which is infinite without a limit.
@@ -52,23 +54,57 @@ impl ServiceCapacity {
         }
     }
 
+    fn min(self, other: Self) -> Self {
+        Self::select_lowest([self, other].into_iter(), 1)
+    }
+
+    pub(super) fn max(self, other: Self) -> Self {
+        Self::select_lowest([self, other].into_iter(), 2)
+    }
+
     /// Returns the `rank`-th lowest rate and wait, counting from 1.
     fn select_lowest(capacities: impl Iterator<Item = Self> + Clone, rank: usize) -> Self {
         let message_time_ns =
             select_largest(capacities.clone().map(|capacity| capacity.message_time_ns), rank);
-        let max_wait_ms = select_largest(capacities.map(|capacity| Reverse(capacity.max_wait_ms)), rank);
-        message_time_ns.zip(max_wait_ms).map_or_else(
+        let max_wait_ds = select_largest(capacities.map(|capacity| Reverse(capacity.max_wait_ds)), rank);
+        message_time_ns.zip(max_wait_ds).map_or_else(
             Self::default,
-            |(message_time_ns, Reverse(max_wait_ms))| Self { message_time_ns, max_wait_ms },
+            |(message_time_ns, Reverse(max_wait_ds))| Self { message_time_ns, max_wait_ds },
         )
+    }
+}
+
+/// What a replica knows about its own service.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ServiceEstimate {
+    pub capacity: ServiceCapacity,
+    /// Whether the service is not measuring the current load: it is stopped or unresponsive, or has applied no message.
+    pub is_provisional: bool,
+}
+
+impl ServiceEstimate {
+    /// Raises a provisional rate to one that `f + 1` running services have measured. One of those is correct, and has
+    /// applied the block in which this service may be stuck, so its rate includes the cost of that block.
+    fn correct_rate(mut self, peer_statements: &[ServiceStatement], thresholds: Thresholds) -> Self {
+        let measured_times_ns = (peer_statements.iter().map(|statement| statement.own))
+            .filter(|estimate| !estimate.is_provisional && estimate.capacity.is_limited())
+            .map(|estimate| Reverse(estimate.capacity.message_time_ns));
+        if self.is_provisional
+            && let Some(Reverse(time_ns)) = select_largest(measured_times_ns, thresholds.one_honest)
+        {
+            self.capacity.message_time_ns = self.capacity.message_time_ns.min(time_ns);
+        }
+        self
     }
 }
 
 /// What a member states about the services.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ServiceStatement {
-    pub own: ServiceCapacity,
+    pub own: ServiceEstimate,
     /// What it derives from all members' `own`.
+    pub derived: ServiceCapacity,
+    /// The lower of that and the `f + 1`-th lowest `derived`.
     pub group: ServiceCapacity,
     /// The members that exceed their shares, by its own count of their messages.
     pub excused_members: MemberSet,
@@ -76,17 +112,20 @@ pub struct ServiceStatement {
 
 impl ServiceStatement {
     /// Returns a statement that excuses no member.
-    pub(super) fn derive(own: ServiceCapacity, peer_statements: &[Self], thresholds: Thresholds) -> Self {
-        let capacities = peer_statements.iter().map(|statement| statement.own).chain([own]);
-        let mut group = ServiceCapacity::select_lowest(capacities.clone(), thresholds.one_honest);
-        let max_time_ns = u64::from(group.message_time_ns) * 100 / MIN_RATE_PERCENT;
+    pub(super) fn derive(own: ServiceEstimate, peer_statements: &[Self], thresholds: Thresholds) -> Self {
+        let own = own.correct_rate(peer_statements, thresholds);
+        let capacities = peer_statements.iter().map(|statement| statement.own.capacity).chain([own.capacity]);
+        let mut derived = ServiceCapacity::select_lowest(capacities.clone(), thresholds.one_honest);
+        let max_time_ns = u64::from(derived.message_time_ns) * 100 / MIN_RATE_PERCENT;
         let slowest_time_ns = ServiceCapacity::select_lowest(capacities, 1).message_time_ns;
-        group.message_time_ns = u64::from(slowest_time_ns).min(max_time_ns) as u32;
-        Self { own, group, excused_members: MemberSet::EMPTY }
+        derived.message_time_ns = u64::from(slowest_time_ns).min(max_time_ns) as u32;
+        let capacities = peer_statements.iter().map(|statement| statement.derived).chain([derived]);
+        let group = ServiceCapacity::select_lowest(capacities, thresholds.one_honest).min(derived);
+        Self { own, derived, group, excused_members: MemberSet::EMPTY }
     }
 
     pub(super) fn is_limited(self) -> bool {
-        self.own.is_limited() || self.group.is_limited()
+        self.own.capacity.is_limited() || self.group.is_limited()
     }
 }
 
@@ -113,16 +152,18 @@ impl GroupCapacities {
         let select_capacity =
             |rank| ServiceCapacity::select_lowest(statements.clone().map(|statement| statement.group), rank);
         let guaranteed = select_capacity(thresholds.one_honest);
+        // `f + 1` correct members of this quorum have stated the same to every correct member.
+        let select_quorum_capacity = |get_capacity: fn(&ServiceStatement) -> ServiceCapacity| {
+            ServiceCapacity::select_lowest(statements.clone().map(get_capacity), thresholds.quorum)
+        };
         Self {
             // At most `f` services are still protected from their own members' clients.
-            guaranteed: if guaranteed.is_limited() { guaranteed } else { own.own },
+            guaranteed: if guaranteed.is_limited() { guaranteed } else { own.own.capacity },
             enforced: select_capacity(
                 thresholds.quorum.saturating_sub(absent_count).max(thresholds.one_honest),
             ),
-            tolerated: ServiceCapacity::select_lowest(
-                statements.map(|statement| statement.own),
-                thresholds.quorum,
-            ),
+            tolerated: select_quorum_capacity(|statement| statement.derived)
+                .min(select_quorum_capacity(|statement| statement.own.capacity)),
         }
     }
 }
@@ -134,10 +175,8 @@ mod tests {
     fn draw_capacity(random: &mut fastrand::Rng) -> ServiceCapacity {
         match random.u8(..4) {
             0 => ServiceCapacity::default(),
-            1 => ServiceCapacity { message_time_ns: u32::MAX, max_wait_ms: 0 },
-            _ => {
-                ServiceCapacity { message_time_ns: random.u32(1..10_000), max_wait_ms: random.u16(..10_000) }
-            }
+            1 => ServiceCapacity { message_time_ns: u32::MAX, max_wait_ds: 0 },
+            _ => ServiceCapacity { message_time_ns: random.u32(1..10_000), max_wait_ds: random.u8(..100) },
         }
     }
 
@@ -149,7 +188,8 @@ mod tests {
         hostile_count: usize,
     ) -> Vec<ServiceStatement> {
         let draw_statement = |_| ServiceStatement {
-            own: draw_capacity(random),
+            own: ServiceEstimate { capacity: draw_capacity(random), is_provisional: random.bool() },
+            derived: draw_capacity(random),
             group: draw_capacity(random),
             ..Default::default()
         };
@@ -158,7 +198,7 @@ mod tests {
     }
 
     fn is_at_most(lower: ServiceCapacity, higher: ServiceCapacity) -> bool {
-        lower.message_time_ns >= higher.message_time_ns && lower.max_wait_ms <= higher.max_wait_ms
+        lower.message_time_ns >= higher.message_time_ns && lower.max_wait_ds <= higher.max_wait_ds
     }
 
     #[test]
@@ -168,14 +208,16 @@ mod tests {
             let thresholds = Thresholds::from_member_count(member_count);
             let hostile_count = thresholds.max_faulty;
             let create_statement = |_| {
-                let own = ServiceCapacity {
-                    message_time_ns: random.u32(1..10_000),
-                    max_wait_ms: random.u16(..10_000),
-                };
+                let capacity =
+                    ServiceCapacity { message_time_ns: random.u32(1..10_000), max_wait_ds: random.u8(..100) };
+                let own = ServiceEstimate { capacity, is_provisional: false };
                 ServiceStatement { own, ..ServiceStatement::default() }
             };
             let mut correct: Vec<_> = (hostile_count..member_count).map(create_statement).collect();
-            for index in 0..correct.len() {
+            // The liars tell a member the same `own` in both rounds, so its `derived` has settled after the first.
+            let first_seed = random.u64(..);
+            for index in (0..correct.len()).chain(0..correct.len()) {
+                let random = &mut fastrand::Rng::with_seed(first_seed ^ index as u64);
                 let heard = list_heard_statements(random, &correct, index, hostile_count);
                 correct[index] = ServiceStatement::derive(correct[index].own, &heard, thresholds);
             }
@@ -190,8 +232,9 @@ mod tests {
                 )
             };
             let capacities: Vec<_> = (0..correct.len()).map(derive_capacities).collect();
-            let select_correct =
-                |rank| ServiceCapacity::select_lowest(correct.iter().map(|statement| statement.own), rank);
+            let select_correct = |rank| {
+                ServiceCapacity::select_lowest(correct.iter().map(|statement| statement.own.capacity), rank)
+            };
             let mut lowest = select_correct(1);
             lowest.message_time_ns = lowest.message_time_ns * 100 / MIN_RATE_PERCENT as u32;
             for (leader, member) in
@@ -200,8 +243,8 @@ mod tests {
                 assert!(is_at_most(lowest, member.guaranteed), "{correct:?}: {member:?}");
                 assert!(is_at_most(member.guaranteed, leader.enforced), "{member:?}, {leader:?}");
                 assert!(
-                    is_at_most(leader.enforced, select_correct(thresholds.one_honest)),
-                    "{correct:?}: {leader:?}"
+                    is_at_most(member.tolerated, select_correct(thresholds.one_honest)),
+                    "{correct:?}: {member:?}"
                 );
                 assert!(is_at_most(leader.enforced, member.tolerated), "{leader:?}, {member:?}");
             }

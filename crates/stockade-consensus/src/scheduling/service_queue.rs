@@ -83,7 +83,7 @@ mod tests {
     #[test]
     fn count_of_a_replica_that_has_missed_messages_approaches_the_others() {
         let (member, capacity) =
-            (ReplicaId::from_index(0), ServiceCapacity { message_time_ns: 1_000_000, max_wait_ms: 2_000 });
+            (ReplicaId::from_index(0), ServiceCapacity { message_time_ns: 1_000_000, max_wait_ds: 20 });
         let [restarted_wait, other_wait] = [0, 3_500].map(|initial_count| {
             let mut queue = ServiceQueue { capacity, ..ServiceQueue::default() };
             queue.add_messages(member, initial_count);

@@ -8,7 +8,7 @@
 //! | 1, or up to 1.5 for light clients | guaranteed | The member refuses messages |
 //! | [`EXCUSED_WAIT`] | guaranteed | No member suspects a leader that omits its lanes |
 //! | [`HELD_WAIT`] | enforced | A correct leader omits its lanes |
-//! | [`TOLERATED_WAIT`] | tolerated | The members suspect a leader that keeps ordering them |
+//! | [`TOLERATED_WAIT`] | tolerated | No member prepares a block with them, and all suspect a leader that keeps ordering single ones |
 //!
 //! Invariants:
 //! - A member within an equal share of the rate has no wait, whatever the others send. What it leaves goes to them.
@@ -16,7 +16,10 @@
 //!
 //! Memory: four values per replica id.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use stockade_types::{
     Batch, BatchKind, FinalBlock, Instant, MAX_BATCH_BODY_BYTES, MIN_MESSAGE_CHARGE_BYTES, MemberSet,
@@ -24,10 +27,10 @@ use stockade_types::{
 };
 
 use super::{
-    LaneQueue, ServiceCapacity, ServiceStatement, service_capacity::GroupCapacities,
+    LaneQueue, ServiceCapacity, ServiceEstimate, ServiceStatement, service_capacity::GroupCapacities,
     service_queue::ServiceQueue,
 };
-use crate::{Context, Peer, tuning::PROGRESS_TIMEOUT};
+use crate::{Context, Peer, pipeline::PipelineBlock, tuning::PROGRESS_TIMEOUT};
 
 /// The gaps between these cover that the members learn of blocks and capacities at different times.
 const EXCUSED_WAIT: f64 = 1.25;
@@ -45,6 +48,23 @@ fn add_batches<'a>(queue: &ServiceQueue, batches: impl Iterator<Item = &'a Batch
     let mut queue = queue.clone();
     batches.for_each(|batch| queue.add_messages(batch.header.lane.get_owner(), count_messages(batch)));
     queue
+}
+
+/// Returns each ordered lane's owner and number of messages, which is an upper bound while the body is missing.
+fn list_lane_counts(block: &PipelineBlock) -> impl Iterator<Item = (ReplicaId, usize)> {
+    block.ranges.iter().map(|range| {
+        let lane = range.tip.lane;
+        let count = match &block.body {
+            Ok(batches) => batches
+                .iter()
+                .filter(|batch| batch.header.lane == lane)
+                .map(|batch| count_messages(batch))
+                .sum(),
+            Err(_) if lane.is_bulk() => (range.tip.sequence - range.previous_sequence) as usize,
+            Err(_) => (range.stated_bytes / MIN_MESSAGE_CHARGE_BYTES) as usize,
+        };
+        (lane.get_owner(), count)
+    })
 }
 
 /// The replica's own use of the guaranteed capacity.
@@ -70,10 +90,13 @@ struct Excess {
 
 #[derive(Debug, Default)]
 pub struct ServiceShares {
+    own_estimate: ServiceEstimate,
     statement: ServiceStatement,
     guaranteed: ServiceQueue,
     enforced: ServiceQueue,
     tolerated: ServiceQueue,
+    /// The highest tolerated capacity in the current and the previous reaction time, and the start of the current one.
+    recent_tolerated: ([ServiceCapacity; 2], Instant),
     updated_at: Instant,
     max_own_count: f64,
     /// The own final messages, which decay with [`RATE_DURATION`].
@@ -83,8 +106,8 @@ pub struct ServiceShares {
 }
 
 impl ServiceShares {
-    pub fn set_own_capacity(&mut self, capacity: ServiceCapacity) {
-        self.statement.own = capacity;
+    pub fn set_own_estimate(&mut self, estimate: ServiceEstimate) {
+        self.own_estimate = estimate;
     }
 
     /// Returns `None` in a group without services.
@@ -153,12 +176,13 @@ impl ServiceShares {
             context.peers.iter().filter_map(|peer| peer.get_service_statement(now)).collect();
         if statements.is_empty()
             && self.excused_members.is_empty()
+            && !self.own_estimate.capacity.is_limited()
             && !self.statement.is_limited()
             && !self.has_limit()
         {
             return;
         }
-        self.statement = ServiceStatement::derive(self.statement.own, &statements, thresholds);
+        self.statement = ServiceStatement::derive(self.own_estimate, &statements, thresholds);
         let is_present = |peer: &&Peer| {
             (peer.is_responsive(now) && peer.position.is_voter)
                 || peer.get_service_statement(now).is_some_and(|statement| statement.group.is_limited())
@@ -176,13 +200,13 @@ impl ServiceShares {
             queue.apply_messages(elapsed);
         }
         self.recent_own_count *= (-elapsed.div_duration_f64(RATE_DURATION)).exp();
-        self.max_own_count = self.guaranteed.find_max_count(context.id);
+        let proposed = add_batches(&self.guaranteed, unfinalized_batches);
+        self.max_own_count = proposed.find_max_count(context.id);
         let select_members = |queue: &ServiceQueue, min_wait: f64| -> MemberSet {
             let members = context.membership.members.iter().filter(|&member| queue.get_count(member) > 0.0);
             members.filter(|&member| queue.get_relative_wait(member, 0) > min_wait).collect()
         };
-        self.statement.excused_members =
-            select_members(&add_batches(&self.guaranteed, unfinalized_batches), EXCUSED_WAIT);
+        self.statement.excused_members = select_members(&proposed, EXCUSED_WAIT);
         // A replica that has restarted or lagged has counted too few messages.
         let is_excused_by_peers = |&member: &ReplicaId| {
             statements.iter().filter(|statement| statement.excused_members.contains(member)).count()
@@ -191,12 +215,42 @@ impl ServiceShares {
         self.excused_members = self.statement.excused_members
             | context.membership.members.iter().filter(is_excused_by_peers).collect();
         let exceeding_members = select_members(&self.tolerated, TOLERATED_WAIT);
-        self.record_excesses(
-            now,
-            exceeding_members,
-            PROGRESS_TIMEOUT + 2 * context.timing.round_trip,
-            proposed_height,
-        );
+        let reaction_time = PROGRESS_TIMEOUT + 2 * context.timing.round_trip;
+        self.record_excesses(now, exceeding_members, reaction_time, proposed_height);
+        let ([current, previous], started_at) = self.recent_tolerated;
+        self.recent_tolerated = match now - started_at < reaction_time {
+            true => ([current.max(tolerated), previous], started_at),
+            false => ([tolerated, current], now),
+        };
+    }
+
+    /// Returns how many of the unfinalized `blocks` precede the first one, from `first_index` on, that a correct leader
+    /// cannot have proposed at any capacity that it may still assume. Each wait falls, so every block passes in the end.
+    pub(crate) fn count_tolerated_blocks(
+        &self,
+        blocks: &VecDeque<PipelineBlock>,
+        first_index: usize,
+    ) -> usize {
+        let [current, previous] = self.recent_tolerated.0;
+        let capacity = current.max(previous);
+        if !capacity.is_limited() || first_index >= blocks.len() {
+            return blocks.len();
+        }
+        let mut queue = self.tolerated.clone();
+        queue.capacity = capacity;
+        for (index, block) in blocks.iter().enumerate() {
+            // A correct leader completes a large message, and a lane's last batch can exceed the share.
+            let is_excessive = |(owner, count): (ReplicaId, usize)| {
+                count > 1
+                    && queue.get_relative_wait(owner, count.saturating_sub(MAX_BATCH_MESSAGES))
+                        > TOLERATED_WAIT
+            };
+            if index >= first_index && list_lane_counts(block).any(is_excessive) {
+                return index;
+            }
+            list_lane_counts(block).for_each(|(owner, count)| queue.add_messages(owner, count));
+        }
+        blocks.len()
     }
 
     /// A falling capacity raises a wait without any fault of the leader, which has `reaction_time` to learn of it.

@@ -7,7 +7,7 @@ use std::{
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use stockade_node::{Application, BlockOutcome, ServiceBlock, ServiceError};
@@ -140,4 +140,26 @@ fn new_message_is_unavailable_without_a_quorum_while_the_service_is_down() {
     wait_until("replica 0 has no quorum", || counters.group.get_status(0)["problem"]["cause"] == "no_quorum");
     let error = &counters.group.post_message(0, &create_request("new", 120_000)).1["error"];
     assert_eq!((&error["code"], &error["cause"]), (&"unavailable".into(), &"no_quorum".into()), "{error}");
+}
+
+/// The share of such services is three messages, so the burst exceeds it before and after the deferral.
+#[test]
+fn excess_of_a_sudden_load_is_deferred_before_it_is_refused() {
+    let mut counters = CounterGroup::create(|_| {});
+    (0..4).for_each(|replica| _ = start_slow_node(&mut counters, replica, Duration::from_millis(500)));
+    let group = &counters.group;
+    let first = group.save_message(3, "first");
+    (0..4).for_each(|replica| _ = group.wait_for_result(replica, &first["index"]));
+
+    let started_at = Instant::now();
+    let post_message = |index: usize| {
+        let (status, reply) = group.post_message(3, &create_request(&index.to_string(), 120_000));
+        assert!(status == 200 || reply["error"]["code"].is_string(), "{reply}");
+        (reply["error"]["cause"] == "service").then(|| started_at.elapsed())
+    };
+    let refusal_times: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..32).map(|index| scope.spawn(move || post_message(index))).collect();
+        threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(refusal_times.iter().all(|&time| time >= Duration::from_secs(2)), "{refusal_times:?}");
 }

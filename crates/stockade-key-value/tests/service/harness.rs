@@ -210,6 +210,10 @@ impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
         self.replica.find_refusal(now, message)
     }
 
+    fn count_service_allowance(&self, precedence: Precedence) -> usize {
+        self.replica.count_service_allowance(precedence)
+    }
+
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {
         self.replica.submit_record(now, record)
     }

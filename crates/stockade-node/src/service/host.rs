@@ -295,6 +295,18 @@ impl ServiceHost {
         }
     }
 
+    /// See [`super::screener::Screener::release_deferred_messages`].
+    pub fn release_deferred_messages(
+        &mut self,
+        now: Now,
+        is_admitting: bool,
+        recipients: (&mut impl Protocol, &DriverHandle),
+    ) {
+        if let Some(attachment) = &mut self.attachment {
+            attachment.screener.release_deferred_messages(now, is_admitting, recipients);
+        }
+    }
+
     pub fn handle_notification(
         &mut self,
         now: Now,

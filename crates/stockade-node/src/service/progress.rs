@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{CatchUpStatus, ServiceBacklog, ServiceCapacity, SnapshotSource};
+use stockade_replica::{CatchUpStatus, ServiceBacklog, ServiceEstimate, SnapshotSource};
 use stockade_results::Contradiction;
 use stockade_types::{DeliverySummary, HeightRanges, ReplicaId};
 
@@ -242,12 +242,12 @@ impl Progress {
     }
 
     /// Returns the load that the replica states for its service.
-    pub fn get_capacity(&self) -> ServiceCapacity {
+    pub fn get_capacity(&self) -> ServiceEstimate {
         let (health, max_lag) = (lock(&self.health), Duration::from_millis(self.max_lag_ms));
         let applying_duration = health.applying_since.map_or(Duration::ZERO, |since| since.elapsed());
         match health.outage {
-            Some(_) => lock(&self.backlog).get_outage_capacity(max_lag),
-            None => lock(&self.backlog).get_capacity(applying_duration, max_lag, self.max_lag_blocks),
+            Some(_) => lock(&self.backlog).get_outage_estimate(max_lag),
+            None => lock(&self.backlog).get_estimate(applying_duration, max_lag, self.max_lag_blocks),
         }
     }
 

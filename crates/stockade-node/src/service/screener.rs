@@ -5,6 +5,7 @@
 //! Memory: [`MAX_SCREENED_BYTES`] of messages plus one submission.
 
 use std::{
+    collections::VecDeque,
     io,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
@@ -21,9 +22,40 @@ const MAX_SCREENED_BYTES: usize = 8 << 20;
 const BUSY: Admission =
     Admission::Busy { cause: BusyCause::Service, retry_after: Duration::from_millis(200) };
 
+/// The services measure the first messages of a sudden load, and the members learn the result, within this time.
+const MAX_SHORTAGE_DEFERRAL: Duration = Duration::from_secs(2);
+
+/// A period in which submissions exceed the replica's share, without a pause of [`MAX_SHORTAGE_DEFERRAL`].
+///
+/// A light load overestimates the time per message, so a shortage may end once its first messages are measured. One that
+/// outlasts the deferral is an overload, in which a queue would only add latency.
+#[derive(Default)]
+struct Shortage {
+    deferral_end: stockade_types::Instant,
+    end: stockade_types::Instant,
+}
+
+impl Shortage {
+    /// Returns whether the excess is deferred.
+    fn record_excess(&mut self, now: stockade_types::Instant) -> bool {
+        if now >= self.end {
+            self.deferral_end = now + MAX_SHORTAGE_DEFERRAL;
+        }
+        self.end = now + MAX_SHORTAGE_DEFERRAL;
+        self.is_deferring(now)
+    }
+
+    fn is_deferring(&self, now: stockade_types::Instant) -> bool {
+        now < self.deferral_end
+    }
+}
+
 pub(super) struct Screener {
     progress: Arc<Progress>,
     screenings: mpsc::Sender<Screening>,
+    shortage: Shortage,
+    deferred: VecDeque<Screening>,
+    /// Includes the deferred messages, which `screened_count` does not.
     screened_bytes: usize,
     screened_count: usize,
 }
@@ -35,53 +67,109 @@ impl Screener {
         notifier: Notifier,
     ) -> io::Result<Self> {
         let screenings = start_admission(application, progress.clone(), notifier)?;
-        Ok(Self { progress, screenings, screened_bytes: 0, screened_count: 0 })
+        Ok(Self {
+            progress,
+            screenings,
+            shortage: Shortage::default(),
+            deferred: VecDeque::new(),
+            screened_bytes: 0,
+            screened_count: 0,
+        })
     }
 
-    /// Passes a submission to the service, and answers at once what its state or the replica's share of the services' time
-    /// excludes, so that the excess costs the service nothing.
+    /// Passes a submission to the service, as far as the service's state and the replica's share of the services' time
+    /// allow. The excess costs the service nothing: it is deferred at the start of a shortage, and refused later in it.
     pub fn screen_messages(
         &mut self,
         now: Now,
         token: u64,
-        mut messages: Vec<Message>,
+        messages: Vec<Message>,
         precedence: Precedence,
         (protocol, api): (&mut impl Protocol, &DriverHandle),
     ) {
         // A rate that was measured on small blocks is too low, so rising load must not wait for the node's next status.
         protocol.handle_input(now, Input::ServiceCapacity(self.progress.get_capacity()));
+        let mut screening = Screening::new(token, messages, precedence, Instant::now());
         let max_bytes = precedence.scale_hard_limit(MAX_SCREENED_BYTES as u64);
-        let screened_count =
-            match self.progress.find_outage().is_none() && self.screened_bytes as u64 <= max_bytes {
-                true => protocol
-                    .count_service_allowance(precedence)
-                    .saturating_sub(self.screened_count)
-                    .min(messages.len()),
-                false => 0,
-            };
-        let (refused, queued_at) = (messages.split_off(screened_count), Instant::now());
-        let refused_token = token + screened_count as u64;
-        report_admissions(now, Screening::new(refused_token, refused, precedence, queued_at), protocol, api);
-        if messages.is_empty() {
+        if self.progress.find_outage().is_some() || self.screened_bytes as u64 > max_bytes {
+            return report_admissions(now, screening, protocol, api);
+        }
+        self.screened_bytes += screening.get_charged_bytes();
+        if self.send_allowed_messages(now, &mut screening, (protocol, api)) {
             return;
         }
-        let screening = Screening::new(token, messages, precedence, queued_at);
-        self.screened_bytes += screening.get_charged_bytes();
-        self.screened_count += screening.messages.len();
-        if let Err(mpsc::SendError(screening)) = self.screenings.send(screening) {
-            self.finish_screening(now, screening, (protocol, api));
+        match self.shortage.record_excess(now.instant) {
+            true => self.deferred.push_back(screening),
+            false => self.answer_messages(now, screening, (protocol, api)),
         }
     }
 
-    pub fn finish_screening(
+    /// Passes on the deferred messages that the share now allows, and refuses the rest once the deferral has ended or
+    /// the node is not `is_admitting`.
+    pub fn release_deferred_messages(
+        &mut self,
+        now: Now,
+        is_admitting: bool,
+        (protocol, api): (&mut impl Protocol, &DriverHandle),
+    ) {
+        if self.deferred.is_empty() {
+            return;
+        }
+        protocol.handle_input(now, Input::ServiceCapacity(self.progress.get_capacity()));
+        let is_admitting = is_admitting && self.progress.find_outage().is_none();
+        while let Some(mut screening) = self.deferred.pop_front() {
+            if is_admitting && self.send_allowed_messages(now, &mut screening, (protocol, api)) {
+                continue;
+            } else if is_admitting && self.shortage.is_deferring(now.instant) {
+                return self.deferred.push_front(screening);
+            }
+            self.answer_messages(now, screening, (protocol, api));
+        }
+    }
+
+    /// Moves the first messages of `screening` to the service, as far as the share allows. Returns whether none remains.
+    fn send_allowed_messages(
+        &mut self,
+        now: Now,
+        screening: &mut Screening,
+        (protocol, api): (&mut impl Protocol, &DriverHandle),
+    ) -> bool {
+        let allowance = protocol.count_service_allowance(screening.precedence);
+        let count = allowance.saturating_sub(self.screened_count).min(screening.messages.len());
+        if count > 0 {
+            let allowed = screening.take_first_messages(count);
+            self.screened_count += count;
+            if let Err(mpsc::SendError(allowed)) = self.screenings.send(allowed) {
+                self.finish_screening(now, allowed, (protocol, api));
+            }
+        }
+        screening.messages.is_empty()
+    }
+
+    fn answer_messages(
         &mut self,
         now: Now,
         screening: Screening,
         (protocol, api): (&mut impl Protocol, &DriverHandle),
     ) {
         self.screened_bytes -= screening.get_charged_bytes();
-        self.screened_count -= screening.messages.len();
         report_admissions(now, screening, protocol, api);
+    }
+
+    /// The share may have shrunk while the service judged the messages, so it defers the excess like a new one.
+    pub fn finish_screening(
+        &mut self,
+        now: Now,
+        mut screening: Screening,
+        (protocol, api): (&mut impl Protocol, &DriverHandle),
+    ) {
+        self.screened_count -= screening.messages.len();
+        let allowance = protocol.count_service_allowance(screening.precedence);
+        if allowance < screening.judged_count && self.shortage.record_excess(now.instant) {
+            let head = screening.take_first_messages(allowance);
+            self.deferred.push_back(std::mem::replace(&mut screening, head));
+        }
+        self.answer_messages(now, screening, (protocol, api));
     }
 }
 
@@ -110,5 +198,19 @@ fn report_admissions(now: Now, screening: Screening, protocol: &mut impl Protoco
     }
     if !rejections.is_empty() {
         api.push_event(NodeEvent::Rejections(rejections));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_start_of_a_shortage_defers_messages() {
+        let mut shortage = Shortage::default();
+        let results = [10, 11, 12, 13, 14, 17].map(|time_s| {
+            shortage.record_excess(stockade_types::Instant::default() + Duration::from_secs(time_s))
+        });
+        assert_eq!(results, [true, true, false, false, false, true]);
     }
 }

@@ -36,6 +36,18 @@ impl Screening {
         }
     }
 
+    /// Returns the first `count` messages with their verdicts and a new deadline. The others remain, without verdicts.
+    pub fn take_first_messages(&mut self, count: usize) -> Self {
+        let remainder = self.messages.split_off(count);
+        let messages = std::mem::replace(&mut self.messages, remainder);
+        let mut head = Self::new(self.token, messages, self.precedence, Instant::now());
+        head.judged_count = std::mem::take(&mut self.judged_count).min(count);
+        head.rejections = std::mem::take(&mut self.rejections);
+        head.rejections.retain(|&index, _| index < count);
+        self.token += count as u64;
+        head
+    }
+
     pub fn get_unjudged_messages(&self) -> &[Message] {
         &self.messages[self.judged_count..]
     }

@@ -13,8 +13,8 @@ use stockade_consensus::{Context, LaneWriter, Orderer, OwnServiceShare};
 use super::get_normal_wait;
 use crate::Precedence;
 
-/// The leader orders nearly this much at once.
-const UNORDERED_WAITS: u32 = 2;
+/// The leader orders this much at once.
+const UNORDERED_WAITS: f64 = 1.5;
 
 /// Returns how many further messages of `precedence` the replica admits.
 pub(crate) fn count_service_allowance(
@@ -30,7 +30,7 @@ pub(crate) fn count_service_allowance(
     };
     let ordering_time = get_normal_wait(context, orderer) + context.timing.round_trip;
     let burst_time =
-        capacity.get_max_wait() * UNORDERED_WAITS / context.membership.thresholds.member_count as u32;
+        capacity.get_max_wait().mul_f64(UNORDERED_WAITS / context.membership.thresholds.member_count as f64);
     let max_unordered_count =
         capacity.count_messages(burst_time) + 2.0 * messages_per_s * ordering_time.as_secs_f64();
     // From 1 to 1.5, which stays below the wait at which the leader omits the lanes.

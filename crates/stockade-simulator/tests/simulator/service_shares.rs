@@ -11,7 +11,7 @@ use std::{
 };
 
 use stockade_replica::{
-    Admission, BusyCause, ServiceBacklog, ServiceCapacity,
+    Admission, BusyCause, ServiceBacklog, ServiceCapacity, ServiceEstimate,
     wire::{Frame, ServiceStatement},
 };
 use stockade_simulator::{Fault, HostId, Simulation};
@@ -129,7 +129,8 @@ impl ServiceGroup {
                     status.services = None;
                 } else if is_hostile[envelope.sender] {
                     status.services = Some(ServiceStatement {
-                        own: claim,
+                        own: ServiceEstimate { capacity: claim, is_provisional: false },
+                        derived: claim,
                         group: claim,
                         excused_members: u128::MAX.into(),
                     });
@@ -167,9 +168,9 @@ impl ServiceGroup {
             service.run_step(&self.simulation, count_work);
             if is_report_due {
                 let capacity = if service.is_stopped {
-                    service.backlog.get_outage_capacity(MAX_LAG)
+                    service.backlog.get_outage_estimate(MAX_LAG)
                 } else {
-                    service.backlog.get_capacity(service.applying_duration, MAX_LAG, MAX_LAG_BLOCKS)
+                    service.backlog.get_estimate(service.applying_duration, MAX_LAG, MAX_LAG_BLOCKS)
                 };
                 self.simulation.report_service_capacity(host, capacity);
             }
@@ -243,7 +244,7 @@ fn claim_no_service(_: HostId) -> ServiceCapacity {
 }
 
 fn claim_slowest_service(_: HostId) -> ServiceCapacity {
-    ServiceCapacity { message_time_ns: u32::MAX, max_wait_ms: 0 }
+    ServiceCapacity { message_time_ns: u32::MAX, max_wait_ds: 0 }
 }
 
 fn claim_slowest_service_to_leader(receiver: HostId) -> ServiceCapacity {
@@ -383,7 +384,6 @@ fn hundredfold_burst_keeps_the_services_busy_with_a_wait_of_a_few_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "services stay current")]
 fn burst_before_the_first_message_leaves_the_services_current() {
     let mut group = ServiceGroup::start_unmeasured(&[20_000; 4], claim_no_service);
     group.run_loads(&create_loads(0..4, 500), 12).assert_current_services(2);
@@ -428,9 +428,18 @@ fn stopped_services_leave_the_rate_to_the_running_ones() {
     }
 }
 
-/// A call that never returns cannot be told from a costly block, during which the rate must fall.
 #[test]
-#[should_panic(expected = "the running services' members refuse messages")]
+fn services_that_stop_after_slow_blocks_leave_the_rate_to_the_running_ones_at_once() {
+    let mut group = ServiceGroup::start(&[50_000; 4], claim_no_service);
+    group.run_loads(&[], 1);
+    group.set_message_time(Duration::from_micros(100));
+    (2..4).for_each(|host| group.stop_service(host));
+    group.run_loads(&create_loads(0..2, 100), 2);
+    let outcome = group.run_loads(&create_loads(0..2, 100), 5);
+    assert_eq!(outcome.refused_count, 0, "{outcome:?}");
+}
+
+#[test]
 fn unresponsive_services_leave_the_rate_to_the_running_ones() {
     let mut group = ServiceGroup::start(&[100; 4], claim_no_service);
     group.services[2..]
@@ -449,9 +458,8 @@ fn filler_beside_a_stopped_service_leaves_the_running_ones_current() {
     group.assert_harmless_filler(&[create_loads(0..2, 50), create_loads([3], 3_000)], 3);
 }
 
-/// The stopped service counts as the fastest, so a quorum appears to have no limit.
+/// Only two of the four members state a limit for their own service.
 #[test]
-#[should_panic(expected = "services stay current")]
 fn filler_of_a_leader_beside_a_stopped_service_leaves_the_running_ones_current() {
     let mut group = ServiceGroup::start(&[0, 2_000, 2_000, 2_000], claim_no_service);
     group.stop_service(3);
@@ -489,7 +497,6 @@ fn run_simultaneous_bursts() -> (ServiceGroup, Outcome) {
 
 /// The members admit their shares before any of them learns of the others' messages.
 #[test]
-#[should_panic(expected = "a lag exceeds 3.2 s")]
 fn simultaneous_bursts_at_all_members_wait_for_a_few_seconds() {
     let (_, outcome) = run_simultaneous_bursts();
     let is_bounded = outcome.max_lags.iter().all(|&lag| lag <= Duration::from_millis(3_200));
@@ -517,16 +524,13 @@ fn leader_that_orders_its_filler_beyond_the_share_is_replaced() {
     assert_eq!((outcome.refused_count, view), (0, 1));
 }
 
-/// The members need about a second to tell it from a leader that has not yet learned of a lower capacity.
+/// A suspicion alone would leave it about a second, which is 20 s of work.
 #[test]
-#[should_panic(expected = "services stay current")]
 fn sudden_filler_of_a_leader_leaves_the_services_current() {
     run_filler_of_leader(&[0, 5_000, 5_000, 5_000], 4_000).0.assert_current_services(2);
 }
 
-/// A correct leader may have been told that a quorum is as fast as the fastest correct service.
 #[test]
-#[should_panic(expected = "services stay current")]
 fn filler_of_a_leader_within_the_rate_of_the_fastest_service_leaves_the_others_current() {
     run_filler_of_leader(&[0, 1_000, 4_000, 4_000], 800).0.assert_current_services(2);
 }
