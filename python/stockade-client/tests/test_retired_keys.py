@@ -149,6 +149,8 @@ def test_read_and_subscription_continue_while_summaries_are_verified(create_mock
         return forward(request)
 
     monkeypatch.setattr("stockade_client.connections.MAX_DESCENDANT_COUNT", 1)
+    # A concurrent call would shift the numbers above, so that an attempt can fail before it verifies any range.
+    monkeypatch.setattr("stockade_client.connections.MAX_PREFETCHED_RANGES", 0)
     group = create_group()
     group.start_replicas()
     with Client(group.group_file) as client:
