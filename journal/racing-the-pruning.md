@@ -69,4 +69,4 @@ An archive now states the first height that it needs, and the holders keep the e
 A hostile member can double every member's retention while space is spare. When that space ends, the snapshot's pin ends too, for a moment.
 In the model, an archive whose link has just the log's rate now gets every block that the others held a second after its start. Without the pin it lost over 100 of 600.
 On processes, with 0.6 MB/s for 60 s and a downlink of five times that, two runs lost nothing that the others held 2 s after the return.
-Followers send no inventories, so they cannot pin.
+[Followers](follower-sources.md) now pin too, and their own backfill is gone.

@@ -44,6 +44,8 @@ pub struct BlockStream {
     next_height: u64,
     /// Covers `next_height`.
     proof: Option<Arc<BlockProof>>,
+    /// The source sends its next proof after this height. The client's cache can extend `proof` beyond it.
+    proven_height: u64,
 }
 
 impl Client {
@@ -70,6 +72,7 @@ impl Client {
             unread: Bytes::new(),
             next_height: first_height,
             proof: None,
+            proven_height: 0,
         })
     }
 }
@@ -132,7 +135,7 @@ impl BlockStream {
             record.verify_content(&batches, self.group.id).map_err(|cause| self.report_invalid(cause))?;
         }
         self.next_height += 1;
-        self.proof = (self.next_height <= proof.certificate.block.height).then(|| proof.clone());
+        self.proof = (self.next_height <= self.proven_height).then(|| proof.clone());
         Ok(VerifiedBlock { record, batches, proof })
     }
 
@@ -159,8 +162,10 @@ impl BlockStream {
         let BlockItem::Proof(proof) = self.receive_item().await? else {
             return Err(self.report_invalid("no proof precedes it"));
         };
+        let summary_count = proof.summaries.len();
         let proof = self.group.verify_proof(self.source, proof).await?;
-        let (first_height, summary_count) = (proof.summaries[0].height, proof.summaries.len());
+        let first_height = proof.summaries[0].height;
+        self.proven_height = proof.summaries[summary_count - 1].height;
         if first_height != self.next_height || summary_count > MAX_STREAMED_PROOF_SUMMARIES {
             let cause = format!("its proof has {summary_count} summaries from height {first_height}");
             return Err(self.report_invalid(cause));

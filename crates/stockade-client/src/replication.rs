@@ -8,9 +8,15 @@ use bytes::Bytes;
 use stockade_types::{
     DeliverySummary, Digest, EpochChain, EpochChainError, HeightRanges, ReplicaId, ResultRequest, encode,
 };
+use tokio::time::Instant;
 use tonic::{Response, Status};
 
-use crate::{Client, ClientError, ReplicaFailure, connections::ReplicationStub, group::Group, proto};
+use crate::{
+    Client, ClientError, ReplicaFailure,
+    connections::{CallMonitor, ReplicationStub},
+    group::Group,
+    proto,
+};
 
 /// What a quorum has confirmed during [`Client::confirm_log_end`].
 #[derive(Clone, Debug)]
@@ -26,6 +32,10 @@ pub struct LogEnd {
 pub struct Inventory {
     /// Includes the blocks without known damage.
     pub intact_heights: HeightRanges,
+    /// Includes the blocks with known damage. `None` if the source lacks [`Client::get_history_part`].
+    pub damaged_heights: Option<HeightRanges>,
+    /// Includes the blocks whose record fewer than `f + 1` members have supplied.
+    pub unconfirmed_heights: HeightRanges,
     /// Includes the messages with results. A range that ends at `u64::MAX` includes future ones.
     pub result_indexes: HeightRanges,
     /// Each of these messages has a stored result. Older ones may be omitted.
@@ -39,6 +49,8 @@ pub struct Inventory {
 impl Inventory {
     /// Per field. It exceeds the gaps that a log can have.
     pub const MAX_RANGES: usize = 2_048;
+    /// It covers those ranges, and the offers of the largest group.
+    const MAX_BYTES: usize = 512 << 10;
 }
 
 fn decode_stated_ranges(source: ReplicaId, encoding: &[u8]) -> Result<HeightRanges, ReplicaFailure> {
@@ -60,6 +72,18 @@ impl Group {
         let connection = self.get_connection(source)?;
         let start_call = |_| start_call(connection.replication_stub.clone());
         Ok(self.call_connection(source, &connection, start_call).await?.0.into_inner())
+    }
+
+    /// Has no timeout, since no duration suits every link. The caller asks another source beside a late one.
+    async fn fetch_part<Call: Future<Output = Result<Response<proto::ReplicationResponse>, Status>>>(
+        &self,
+        source: ReplicaId,
+        start_call: impl FnOnce(ReplicationStub) -> Call,
+    ) -> Result<Bytes, ReplicaFailure> {
+        let connection = &self.get_connection(source)?;
+        let _monitor = CallMonitor { connections: &self.connections, connection, started_at: Instant::now() };
+        let response = start_call(connection.replication_stub.clone()).await;
+        Ok(response.map_err(|status| ReplicaFailure::from_status(source, &status))?.into_inner().body)
     }
 }
 
@@ -94,33 +118,36 @@ impl Client {
     }
 
     /// `source` is a member or one of [`Self::list_followers`], as in the following methods.
-    pub async fn get_inventory(&self, source: ReplicaId) -> Result<Inventory, ReplicaFailure> {
-        let call = async |mut stub: ReplicationStub| stub.get_inventory(proto::InventoryRequest {}).await;
+    pub async fn get_inventory(
+        &self,
+        source: ReplicaId,
+        request: proto::InventoryRequest,
+    ) -> Result<Inventory, ReplicaFailure> {
+        let call = async |stub: ReplicationStub| {
+            stub.max_decoding_message_size(Inventory::MAX_BYTES).get_inventory(request).await
+        };
         let response = self.group.call_replication(source, call).await?;
         let decode_ranges = |encoding: &[u8]| decode_stated_ranges(source, encoding);
+        // A source of an earlier release omits these fields.
+        let decode_optional =
+            |encoding: &[u8]| (!encoding.is_empty()).then(|| decode_ranges(encoding)).transpose();
         Ok(Inventory {
+            damaged_heights: decode_optional(&response.damaged_heights)?,
+            unconfirmed_heights: decode_optional(&response.unconfirmed_heights)?.unwrap_or_default(),
             intact_heights: decode_ranges(&response.intact_heights)?,
             result_indexes: decode_ranges(&response.result_indexes)?,
-            // A source of an earlier release omits the field.
-            stored_result_indexes: match &response.stored_result_indexes[..] {
-                [] => HeightRanges::default(),
-                encoding => decode_ranges(encoding)?,
-            },
+            stored_result_indexes: decode_optional(&response.stored_result_indexes)?.unwrap_or_default(),
             keeps_all_results: response.keeps_all_results,
             snapshot_offers: response.snapshot_offers,
         })
     }
 
-    /// Returns the summaries from `height` up to the one with the height and the digest of `anchor`, which is at most
-    /// [`proto::MAX_DESCENDANT_COUNT`] above it. It asks `sources`, of which there must be one, in order, without waiting
-    /// long for any, and moves the one that has answered to the front.
-    pub async fn fetch_ancestors(
-        &self,
-        sources: &mut [ReplicaId],
-        height: u64,
-        anchor: (u64, Digest),
-    ) -> Result<Vec<DeliverySummary>, ReplicaFailure> {
-        self.group.fetch_ancestors(sources, height, anchor).await
+    /// Returns the unverified response to a Borsh `BlockRequest`. This and the following calls have no timeout.
+    pub async fn get_history_part(&self, source: ReplicaId, request: Bytes) -> Result<Bytes, ReplicaFailure> {
+        let call = async |mut stub: ReplicationStub| {
+            stub.get_history_part(proto::HistoryPartRequest { request }).await
+        };
+        self.group.fetch_part(source, call).await
     }
 
     /// Returns an unverified chunk of the snapshot with the manifest `digest`, or that manifest.
@@ -132,7 +159,7 @@ impl Client {
     ) -> Result<Bytes, ReplicaFailure> {
         let request = proto::SnapshotPartRequest { digest: proto::encode_digests(&[digest]), chunk_index };
         let call = async |mut stub: ReplicationStub| stub.get_snapshot_part(request).await;
-        Ok(self.group.call_replication(source, call).await?.body)
+        self.group.fetch_part(source, call).await
     }
 
     /// Returns the unverified response to `request`.
@@ -143,7 +170,7 @@ impl Client {
     ) -> Result<Bytes, ReplicaFailure> {
         let request = proto::ResultPartRequest { request: encode(&request).into() };
         let call = async |mut stub: ReplicationStub| stub.get_result_part(request).await;
-        Ok(self.group.call_replication(source, call).await?.body)
+        self.group.fetch_part(source, call).await
     }
 }
 

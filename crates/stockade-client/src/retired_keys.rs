@@ -156,8 +156,10 @@ impl Group {
             .ok_or_else(|| report_broken_chain(replica, height))
     }
 
-    /// See [`crate::Client::fetch_ancestors`].
-    pub async fn fetch_ancestors(
+    /// Returns the summaries from `height` up to the one with the height and the digest of `anchor`, which is at most
+    /// [`proto::MAX_DESCENDANT_COUNT`] above it. It asks `sources`, of which there must be one, in order, without waiting
+    /// long for any, and moves the one that has answered to the front.
+    async fn fetch_ancestors(
         &self,
         sources: &mut [ReplicaId],
         height: u64,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stockade_types::{Digest, GapPins, MemberSet};
 
-use crate::{DiskReport, SnapshotCertification, SnapshotId, SnapshotPolicy, StoredHistory};
+use crate::{DiskReport, FollowerNeeds, SnapshotCertification, SnapshotId, SnapshotPolicy, StoredHistory};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SnapshotSettings {
@@ -32,6 +32,8 @@ pub enum StorageInput {
     Report(DiskReport),
     /// Whether at least twice the reserve is free, as is assumed at a start. Otherwise no snapshot is kept for a peer.
     SpareSpace(bool),
+    /// What followers have asked the driver to keep since the last such input. Anyone with the role `read` can ask.
+    FollowerNeeds(FollowerNeeds),
     /// The height of the snapshot that the driver has begun to write, or `None` once it has stored or abandoned it.
     SnapshotInProgress(Option<u64>),
     /// The snapshot is durable and can be served. At a start, it has its last [`crate::ServiceOutput::StoreCertification`].

@@ -72,6 +72,12 @@ pub mod pin {
     pub const MIN_BYTES_PER_S: u64 = 1_000_000;
     /// Each expiry doubles a writer's next pin up to this time, since a service's speed is not a function of its size.
     pub const MAX_WRITER_DURATION: Duration = Duration::from_secs(3600);
+    /// The driver prunes, and then measures the free space, within this time.
+    pub const RELEASE_DURATION: Duration = Duration::from_secs(5);
+    /// Further followers cannot retract their statements, which then expire.
+    pub const MAX_FOLLOWER_STATEMENTS: usize = 256;
+    /// A follower repeats its statement every 2 s, or after the timeout of a call.
+    pub const FOLLOWER_STATEMENT_DURATION: Duration = Duration::from_secs(15);
 }
 
 pub mod headers {

@@ -6,6 +6,7 @@
 //! Memory: the bounds of the storage and API queues.
 
 use std::{
+    ops::ControlFlow,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -14,7 +15,8 @@ use stockade_client::LogEnd;
 use stockade_replica::{Follower, Output, Protocol, ResultGroup, ServiceOutput, StartError};
 use stockade_results::ResultClaims;
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
-use stockade_types::{DeliverySummary, HeightRanges, ReceiptError, ResultPeers};
+use stockade_sync::StoredHistory;
+use stockade_types::{DeliverySummary, HeightRanges, ReceiptError, ResultPeers, is_bug_planted};
 use tokio::{
     sync::{oneshot, watch},
     time::Instant,
@@ -26,14 +28,20 @@ use super::{
     upstream::{Inputs, LogInput, Report, Upstream},
 };
 use crate::{
-    DriverHandle, NodeError, NodeEvent, NodeStatus, health::Health, node_status::Timestamp,
-    notifier::Notification, service::ServiceHost,
+    DriverHandle, NodeError, NodeEvent, NodeStatus,
+    driver::LoopEnd,
+    health::Health,
+    node_status::Timestamp,
+    notifier::Notification,
+    service::{HeldResults, ServiceHost},
 };
 
 const NODE_STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// While every source fails, each round would otherwise log each failure again.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// In block time. Results that no client requests are copied about every 4 s.
+const RESULT_COPY_DELAY_MS: u64 = 10_000;
 /// A stop waits this long for the results of the newest blocks.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -49,6 +57,10 @@ pub struct EventLoop {
     storage_monitor: StorageMonitor,
     result_claims: ResultClaims,
     result_peers: ResultPeers,
+    /// The indexes whose results `f + 1` members state to have.
+    stated_indexes: HeightRanges,
+    /// The height of the restored snapshot, until the log has reached the group's.
+    restored_height: Option<u64>,
     is_space_low: bool,
     /// The service needs expired blocks, since no source has supplied a snapshot for it.
     is_service_replaying: bool,
@@ -93,6 +105,8 @@ impl EventLoop {
             storage_monitor: StorageMonitor::default(),
             result_claims: ResultClaims::new(),
             result_peers: ResultPeers::default(),
+            stated_indexes: HeightRanges::default(),
+            restored_height: None,
             is_space_low: false,
             is_service_replaying: false,
             delivered_at: Timestamp::now(),
@@ -107,11 +121,11 @@ impl EventLoop {
         &mut self,
         mut inputs: Inputs,
         notifications: mpsc::Receiver<Notification>,
-    ) -> Result<(), NodeError> {
+    ) -> Result<LoopEnd, NodeError> {
         // The service must know the stored snapshots before its first block.
         for notification in notifications.try_iter() {
-            if self.handle_notification(notification)?.is_break() {
-                return Ok(());
+            if let ControlFlow::Break(end) = self.handle_notification(notification)? {
+                return Ok(end);
             }
         }
         let mut notifications = forward_notifications(notifications)?;
@@ -122,7 +136,7 @@ impl EventLoop {
                 && (Instant::now() >= *deadline
                     || completion.try_recv() != Err(oneshot::error::TryRecvError::Empty))
             {
-                return Ok(());
+                return Ok(LoopEnd::Stop);
             }
             self.execute_outputs();
             if Instant::now() >= self.status_deadline {
@@ -138,9 +152,11 @@ impl EventLoop {
             tokio::select! {
                 biased;
                 Some(notification) = notifications.recv() => {
-                    if self.handle_notification(notification)?.is_break() {
-                        if result_fetch.is_some() || self.result_claims.is_empty() || !self.upstream.is_confirmed() {
-                            return Ok(());
+                    if let ControlFlow::Break(end) = self.handle_notification(notification)? {
+                        if result_fetch.is_some() {
+                            return Ok(LoopEnd::Stop);
+                        } else if matches!(end, LoopEnd::Restart) || self.result_claims.is_empty() || !self.upstream.is_confirmed() {
+                            return Ok(end);
                         }
                         let height = self.follower.get_ledger_state().head.height;
                         result_fetch = Some((Instant::now() + STOP_TIMEOUT, self.service.fetch_newest_results(height)?));
@@ -154,12 +170,14 @@ impl EventLoop {
         }
     }
 
-    fn handle_notification(
-        &mut self,
-        notification: Notification,
-    ) -> Result<std::ops::ControlFlow<()>, NodeError> {
+    fn handle_notification(&mut self, notification: Notification) -> Result<ControlFlow<LoopEnd>, NodeError> {
         match notification {
-            Notification::Stop(result) => return result.map(std::ops::ControlFlow::Break),
+            Notification::Stop(result) => return result.map(|()| ControlFlow::Break(LoopEnd::Stop)),
+            Notification::Storage(StorageEvent::CheckpointRepaired) => {
+                if !is_bug_planted("follower_ignores_repaired_checkpoint") {
+                    return Ok(ControlFlow::Break(LoopEnd::Restart));
+                }
+            }
             Notification::Storage(StorageEvent::Failed(error)) => return Err(error.into()),
             Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => self.is_space_low = is_space_low,
             Notification::Storage(StorageEvent::Synced { token }) => {
@@ -183,9 +201,12 @@ impl EventLoop {
                     self.upstream.result_needs.send_replace(needs);
                 }
             }
-            _ => {}
+            // A follower takes no block from `SpaceLow` on, serves no peer, and has no role to drain.
+            Notification::Storage(StorageEvent::SpaceExhausted(_))
+            | Notification::History(_)
+            | Notification::Drain(_) => {}
         }
-        Ok(std::ops::ControlFlow::Continue(()))
+        Ok(ControlFlow::Continue(()))
     }
 
     fn handle_input(&mut self, input: LogInput) -> Result<(), NodeError> {
@@ -196,7 +217,7 @@ impl EventLoop {
                 let (height, previous_height) =
                     (checkpoint.height, self.follower.get_ledger_state().head.height);
                 self.follower.restore_snapshot(checkpoint, epoch, &self.upstream.client.get_epochs())?;
-                (self.unsynced_block, self.syncing_block) = (None, None);
+                (self.unsynced_block, self.syncing_block, self.restored_height) = (None, None, Some(height));
                 tracing::warn!(
                     previous_height,
                     height,
@@ -204,7 +225,6 @@ impl EventLoop {
                 );
             }
             LogInput::Items(items) => self.writer.store_items(items),
-            LogInput::Flush(reply) => self.writer.notify_when_stored(move || _ = reply.send(())),
         }
         Ok(())
     }
@@ -217,7 +237,7 @@ impl EventLoop {
                 self.follower.record_confirmation(started_at, epochs, summary)?;
                 self.service.record_confirmed_epoch(epoch, std::time::Instant::now() - age);
                 let height = summary.map_or(0, |summary| summary.height);
-                self.upstream.confirmation.send_replace(Some((started_at, height)));
+                self.upstream.confirmation.send_replace(Some((started_at, summary)));
                 self.status.confirmation_error = None;
                 self.publish_result_group();
                 self.publish_status();
@@ -252,11 +272,16 @@ impl EventLoop {
                 })
                 .into());
             }
+            Report::Items(items) => self.writer.store_items(items),
+            Report::Flush(reply) => self.writer.notify_when_stored(move || _ = reply.send(())),
             Report::ResultClaims(claims, peers) => {
                 (self.result_claims, self.result_peers) = (claims, peers);
                 self.publish_result_group();
             }
-            Report::StatedResults(stated) => self.service.record_stated_results(stated),
+            Report::StatedResults(stated) => {
+                self.stated_indexes.clone_from(&stated.member_indexes);
+                self.service.record_stated_results(stated);
+            }
             // Without a confirmation, the reconciler may not know which keys are retired.
             Report::ResultResponse { .. } if !self.upstream.is_confirmed() => {}
             Report::ResultResponse { holder, request, body } => self
@@ -304,6 +329,16 @@ impl EventLoop {
         self.service.resume_applier();
     }
 
+    fn find_awaited_result_height(&self, held: &HeldResults) -> Option<u64> {
+        let (reader, head) = (&self.upstream.reader, &self.follower.get_ledger_state().head);
+        let indexes =
+            self.stated_indexes.compute_difference(&held.index_ranges.compute_union(&held.unlisted_ranges));
+        let index = indexes.get_first_height().filter(|_| self.upstream.is_archive)?;
+        // The reconciler pins a block that is not held.
+        let block = reader.read_block(reader.find_height(index).ok()?).ok()?;
+        (block.header.timestamp_ms + RESULT_COPY_DELAY_MS < head.timestamp_ms).then_some(block.header.height)
+    }
+
     fn publish_status(&mut self) {
         let (clock, reader) = (self.upstream.clock, &self.upstream.reader);
         let (now, final_height) = (clock.get_now(), reader.get_final_height());
@@ -317,11 +352,13 @@ impl EventLoop {
         if let Some(held) = &service.held_results {
             self.status.missing_result_ranges.clone_from(&held.missing_ranges);
         }
-        let damaged_heights = reader.get_damaged_ranges().compute_intersection(&retained_heights);
-        replace_if_changed(
-            &self.upstream.needed_heights,
-            self.status.missing_ranges.compute_union(&damaged_heights),
-        );
+        let expired_height = first_height.min(service.expired_height);
+        self.upstream
+            .stored_history
+            .send_replace(StoredHistory { expired_height, ..self.service.describe_history() });
+        let result_height =
+            service.held_results.as_ref().and_then(|held| self.find_awaited_result_height(held));
+        self.upstream.awaited_result_height.send_replace(result_height);
         replace_if_changed(&self.upstream.needed_snapshot_height, self.follower.get_needed_snapshot_height());
         let height = height.min(self.service.get_first_replayed_height());
         self.service.execute_output(ServiceOutput::AllowPruning { height }, &self.writer);
@@ -331,6 +368,11 @@ impl EventLoop {
         }
 
         let (status, epochs) = (self.follower.get_status(now), self.follower.get_delivered_epochs().clone());
+        self.restored_height.take_if(|_| status.is_ready);
+        let snapshot_height = self.upstream.download_height.borrow().or(self.restored_height);
+        self.upstream.pins.send_if_modified(|pins| {
+            std::mem::replace(&mut pins.snapshot_height, snapshot_height) != snapshot_height
+        });
         let mut node_status = NodeStatus {
             read_lease_expiry: clock.origin + (status.read_lease_expiry - Default::default()),
             delivered_at: self.delivered_at,

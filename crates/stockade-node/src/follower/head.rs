@@ -1,112 +1,99 @@
-//! Streams the blocks above the head from one source at a time.
+//! Streams the blocks above the head from the sources that [`HeadSources`] selects.
 //!
 //! Invariants:
 //! - A block is passed on only if it continues the previous summary and each lane, so its execution yields its summary.
-//! - A source is replaced when it sends anything invalid, and after a timeout in which the log neither reaches the height
-//!   that the members had confirmed before, nor advances at twice the speed of block time. Once a correct source must have
-//!   missed that speed too, the link is the limit, and [`StreamProgress::is_sufficient_on_slow_link`] suffices.
 //! - A snapshot replaces blocks only after every source has failed or given no inventory, and `f + 1` members have said `pruned`.
 //!
-//! Memory: one entry per source.
+//! Memory: two streams, and one more block.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use stockade_client::{BlockStream, ErrorCode, FailureKind, ReplicaFailure, VerifiedBlock};
+use stockade_client::{Client, ErrorCode, FailureKind, ReplicaFailure, VerifiedBlock};
 use stockade_consensus::LedgerState;
 use stockade_types::{FinalBlock, ReplicaId, is_bug_planted};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
 
 use super::{
+    head_sources::{GroupState, HeadEvent, HeadSources, Position},
     inventories::Inventories,
-    snapshots::download_snapshot,
+    snapshots::{Consumer, download_snapshot},
     stream_proofs::StreamProofs,
     upstream::{LogInput, Report, Upstream},
 };
 
-/// An idle group makes a block every second.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// On a link that is too slow for one block, the timeout doubles up to this many times.
-const MAX_TIMEOUT_DOUBLINGS: usize = 6;
-/// The bounds of [`compute_retry_delay`].
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// It exceeds the reconciler's timeout for a silent holder.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
 /// Pause after every source has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
-/// On a slow link, a source below twice the speed of block time is replaced after this long, since another may be faster.
-const MAX_SLOW_STREAM_DURATION: Duration = Duration::from_secs(60);
 
-/// Why a stream has ended.
-enum StreamEnd {
-    Failed(ReplicaFailure),
-    /// The confirmation is outdated, the head pauses, or a configured upstream that precedes the source is due for another
-    /// attempt.
-    Interrupted,
-    Conflict {
-        height: u64,
+/// See [`HeadSources::iter_streams`].
+type StreamId = (ReplicaId, Duration);
+type StreamItem = (StreamId, Result<VerifiedBlock, ReplicaFailure>);
+
+/// Why all streams have ended.
+enum CopyEnd {
+    /// The confirmation is outdated.
+    Unconfirmed,
+    RoundFailed {
+        is_pruned: bool,
     },
-}
-
-/// What the source must achieve within `remaining`, which runs only while the follower waits for it.
-struct Deadline {
-    remaining: Duration,
-    start_height: u64,
-    confirmed_height: u64,
-    sufficient_timestamp_ms: u64,
-    progress: StreamProgress,
-}
-
-/// Covers all deadlines of one stream.
-#[derive(Clone, Copy)]
-struct StreamProgress {
-    start_timestamp_ms: u64,
-    wait_duration: Duration,
-}
-
-impl StreamProgress {
-    /// Returns whether the lag has grown by at most [`STALL_TIMEOUT`]. That margin covers the previous stream's bytes in
-    /// flight, which occupy the link at first. The lag can grow by one more timeout before the next check.
-    fn is_sufficient_on_slow_link(&self, timestamp_ms: u64) -> bool {
-        let block_time = Duration::from_millis(timestamp_ms.saturating_sub(self.start_timestamp_ms));
-        self.wait_duration < MAX_SLOW_STREAM_DURATION && self.wait_duration <= block_time + STALL_TIMEOUT
-    }
+    Conflict,
 }
 
 struct HeadCopy {
     upstream: Arc<Upstream>,
-    /// When each failed source is preferred again, and the delay before that.
-    retries: BTreeMap<ReplicaId, (Instant, Duration)>,
-    /// The failures since the last block, in this round of all sources.
-    failures: BTreeMap<ReplicaId, FailureKind>,
-    /// The timeouts without a block since the log last reached a confirmed height.
-    timeout_count: usize,
-    /// The sources that have sent blocks too slowly since then.
-    slow_sources: BTreeSet<ReplicaId>,
+    sources: HeadSources,
+    /// The clock of `sources`.
+    wait_duration: Duration,
+    reported_source: Option<ReplicaId>,
     proofs: StreamProofs,
 }
 
 pub async fn follow_head(upstream: Arc<Upstream>) {
-    let (retries, failures, slow_sources, proofs) = Default::default();
-    let mut copy =
-        HeadCopy { upstream: upstream.clone(), retries, failures, timeout_count: 0, slow_sources, proofs };
+    let (sources, wait_duration, reported_source, proofs) = Default::default();
+    let mut copy = HeadCopy { upstream: upstream.clone(), sources, wait_duration, reported_source, proofs };
+    wait_for_repair(&upstream).await;
     loop {
-        upstream.is_head_paused.subscribe().wait_for(|is_paused| !is_paused).await.ok();
         upstream.wait_for_confirmation().await;
-        let mut state = upstream.ask_event_loop(LogInput::GetState).await;
-        let Some(source) = copy.choose_source() else {
-            copy.finish_round(state.head.height).await;
-            continue;
-        };
-        let started_at = Instant::now();
-        let Err(end) = copy.copy_blocks(source, &mut state).await;
+        let mut state = upstream.fetch_state().await;
+        let (end, height) = (copy.copy_blocks(&mut state).await, state.head.height + 1);
         match end {
-            StreamEnd::Failed(failure) => copy.record_failure(failure, started_at).await,
-            StreamEnd::Interrupted => {}
-            StreamEnd::Conflict { height } => return upstream.send_report(Report::Conflict { height }).await,
+            CopyEnd::Unconfirmed => continue,
+            CopyEnd::Conflict => return upstream.send_report(Report::Conflict { height }).await,
+            CopyEnd::RoundFailed { is_pruned: false } => {}
+            CopyEnd::RoundFailed { is_pruned: true } => {
+                match download_snapshot(&upstream, height, Consumer::Log).await {
+                    Ok((checkpoint, epoch)) => {
+                        (copy.sources, copy.proofs) = Default::default();
+                        upstream.send_input(LogInput::Snapshot(checkpoint, epoch)).await;
+                        continue;
+                    }
+                    Err(cause) => {
+                        let cause =
+                            format!("the members have pruned the block at height {height}, and {cause}");
+                        upstream.send_report(Report::Failure(cause)).await;
+                    }
+                }
+            }
         }
+        sleep(ROUND_DELAY).await;
+        copy.wait_duration += ROUND_DELAY;
+    }
+}
+
+/// Damage can set the log back below the blocks that the follower has pruned. It could not prune them a second time, so it
+/// first awaits the repair, which restarts it.
+async fn wait_for_repair(upstream: &Upstream) {
+    let reader = &upstream.reader;
+    let next_height = reader.get_final_height() + 1;
+    if !upstream.is_archive && reader.get_held_ranges().find_next_height(next_height) > Some(next_height) {
+        upstream.wait_for_confirmation().await;
+        sleep(REPAIR_TIMEOUT).await;
     }
 }
 
@@ -117,235 +104,148 @@ fn continues_lanes(state: &LedgerState, record: &FinalBlock) -> bool {
         || is_bug_planted("follower_accepts_any_lane_range")
 }
 
-/// Returns how long a failed source is avoided. The delay doubles, unless the stream has worked for the longest delay.
-/// On a slow link a long stream shows no speed, so the other sources then get at least as much time.
-fn compute_retry_delay(
-    previous: Option<Duration>,
-    stream_duration: Duration,
-    is_link_slow: bool,
-) -> Duration {
-    let doubled = previous.map_or(MIN_RETRY_DELAY, |delay| 2 * delay);
-    if is_link_slow {
-        doubled.max(stream_duration).min(MAX_RETRY_DELAY)
-    } else if stream_duration >= MAX_RETRY_DELAY {
-        MIN_RETRY_DELAY
-    } else {
-        doubled.min(MAX_RETRY_DELAY)
-    }
-}
-
-/// Returns whether `slow_sources` must include a correct member. Any number of upstreams can be hostile.
-fn is_link_slow(slow_sources: &BTreeSet<ReplicaId>, one_honest: usize) -> bool {
-    slow_sources.iter().filter(|source| source.to_follower_index().is_none()).count() >= one_honest
+/// Sends consecutive blocks from `first_height` on, and then a failure.
+async fn stream_blocks(client: Client, id: StreamId, first_height: u64, items: mpsc::Sender<StreamItem>) {
+    let failure = match client.subscribe_blocks(id.0, first_height..=u64::MAX).await {
+        Ok(mut stream) => loop {
+            match stream.receive_block().await {
+                Ok(block) => _ = items.send((id, Ok(block))).await,
+                Err(failure) => break failure,
+            }
+        },
+        Err(failure) => failure,
+    };
+    items.send((id, Err(failure))).await.ok();
 }
 
 impl HeadCopy {
-    fn is_due(&self, source: ReplicaId) -> bool {
-        self.retries.get(&source).is_none_or(|&(retry_at, _)| retry_at <= Instant::now())
-    }
-
-    /// Returns `None` once every source has failed in this round.
-    fn choose_source(&self) -> Option<ReplicaId> {
-        let sources = self.upstream.list_sources().into_iter();
-        sources
-            .filter(|source| !self.failures.contains_key(source))
-            .min_by_key(|&source| !self.is_due(source))
-    }
-
-    async fn record_failure(&mut self, failure: ReplicaFailure, started_at: Instant) {
-        let previous = self.retries.get(&failure.replica).map(|&(_, delay)| delay);
-        let delay = compute_retry_delay(previous, started_at.elapsed(), self.is_link_slow());
-        // A source that has delayed the log is avoided for longer than that.
-        let retry_at = Instant::now() + delay + started_at.elapsed().min(STALL_TIMEOUT);
-        self.retries.insert(failure.replica, (retry_at, delay));
-        let is_pruned = |kind: &FailureKind| *kind == FailureKind::Refused(ErrorCode::Pruned);
-        let is_first_refusal = is_pruned(&failure.kind) && !self.failures.values().any(is_pruned);
-        self.failures.insert(failure.replica, failure.kind);
-        self.upstream.send_report(Report::Failure(self.upstream.describe_failure(&failure))).await;
-        if is_first_refusal {
-            // The members keep pruning, so the silent sources are awaited together.
-            let answers = Inventories::fetch_from_sources(&self.upstream).await.answers;
-            for source in
-                self.upstream.list_sources().into_iter().filter(|source| !answers.contains_key(source))
-            {
-                self.failures.entry(source).or_insert(FailureKind::Timeout);
+    async fn copy_blocks(&mut self, state: &mut LedgerState) -> CopyEnd {
+        self.sources
+            .restart_at(Position { height: state.head.height, timestamp_ms: state.head.timestamp_ms });
+        // Dropping a set cancels its task.
+        let mut streams = BTreeMap::<StreamId, JoinSet<()>>::new();
+        let ((sender, mut items), mut tick_at) = (mpsc::channel(1), Instant::now());
+        loop {
+            if Instant::now() >= tick_at {
+                if let Some(end) = self.update_sources(state.head.height).await {
+                    return end;
+                }
+                streams.retain(|id, _| self.sources.iter_streams().any(|other| other == *id));
+                for id in self.sources.iter_streams() {
+                    let stream = stream_blocks(
+                        self.upstream.client.clone(),
+                        id,
+                        state.head.height + 1,
+                        sender.clone(),
+                    );
+                    streams.entry(id).or_insert_with(|| JoinSet::from_iter([stream]));
+                }
+                tick_at = Instant::now() + TICK_INTERVAL;
+            }
+            let started_at = Instant::now();
+            let item = timeout_at(tick_at, items.recv()).await.ok().flatten();
+            // A pause of the process is no delay of a source.
+            self.wait_duration += started_at.elapsed().min(2 * TICK_INTERVAL);
+            if !self.upstream.is_confirmed() {
+                return CopyEnd::Unconfirmed;
+            }
+            let Some((id, result)) = item.filter(|(id, _)| streams.contains_key(id)) else { continue };
+            let failure = match result {
+                Ok(block)
+                    if block.record.header.height > state.head.height
+                        && block.record.summary.previous != state.head.summary =>
+                {
+                    return CopyEnd::Conflict;
+                }
+                Ok(block) => self.accept_block(id.0, block, state).await.err(),
+                Err(failure) => Some(failure),
+            };
+            if let Some(failure) = failure {
+                streams.remove(&id);
+                self.record_failure(failure).await;
+                tick_at = Instant::now();
+            }
+            if started_at.elapsed() > 2 * TICK_INTERVAL {
+                self.sources.restart_sample(self.wait_duration);
             }
         }
     }
 
-    async fn finish_round(&mut self, height: u64) {
-        let pruned_count = (std::mem::take(&mut self.failures).into_iter())
-            .filter(|(source, kind)| {
-                source.to_follower_index().is_none() && *kind == FailureKind::Refused(ErrorCode::Pruned)
-            })
-            .count();
-        if pruned_count >= self.upstream.client.get_epochs().get_newest().thresholds.one_honest {
-            match download_snapshot(&self.upstream, height + 1).await {
-                Ok((checkpoint, epoch)) => {
-                    (self.retries, self.proofs) = Default::default();
-                    return self.upstream.send_input(LogInput::Snapshot(checkpoint, epoch)).await;
-                }
-                Err(cause) => {
-                    let cause =
-                        format!("the members have pruned the block at height {}, and {cause}", height + 1);
+    /// Returns `Some` if no stream is left.
+    async fn update_sources(&mut self, height: u64) -> Option<CopyEnd> {
+        let confirmed = self.upstream.get_confirmed_block();
+        let group = GroupState {
+            sources: self.upstream.list_sources(),
+            one_honest: self.upstream.client.get_epochs().get_newest().thresholds.one_honest,
+            confirmed: confirmed
+                .map(|block| Position { height: block.height, timestamp_ms: block.timestamp_ms })
+                .unwrap_or_default(),
+        };
+        while let Some(event) = self.sources.update_streams(self.wait_duration, &group) {
+            match event {
+                HeadEvent::RoundFailed { is_pruned } => return Some(CopyEnd::RoundFailed { is_pruned }),
+                HeadEvent::Timeout(source) => {
+                    let (source, group_height) =
+                        (self.upstream.describe_source(source), group.confirmed.height.max(height));
+                    let cause = format!(
+                        "{source}: its blocks are late, at height {height} of at least {group_height}"
+                    );
                     self.upstream.send_report(Report::Failure(cause)).await;
                 }
             }
         }
-        sleep(ROUND_DELAY).await;
+        self.report_source().await;
+        None
     }
 
-    /// It doubles only once a correct source must have timed out too.
-    fn get_timeout(&self) -> Duration {
-        let client = &self.upstream.client;
-        let source_count =
-            client.list_followers().len() + client.get_epochs().get_newest().thresholds.one_honest;
-        STALL_TIMEOUT * (1 << (self.timeout_count / source_count).min(MAX_TIMEOUT_DOUBLINGS))
-    }
-
-    fn is_link_slow(&self) -> bool {
-        is_link_slow(&self.slow_sources, self.upstream.client.get_epochs().get_newest().thresholds.one_honest)
-    }
-
-    fn start_deadline(&self, state: &LedgerState, progress: StreamProgress) -> Deadline {
-        let remaining = self.get_timeout();
-        Deadline {
-            remaining,
-            start_height: state.head.height,
-            confirmed_height: self.upstream.get_confirmed_height(),
-            sufficient_timestamp_ms: state.head.timestamp_ms.saturating_add(2 * remaining.as_millis() as u64),
-            progress,
+    async fn report_source(&mut self) {
+        if let Some(source) = self.sources.get_source().filter(|&source| self.reported_source != Some(source))
+        {
+            self.reported_source = Some(source);
+            self.upstream.send_report(Report::Source(self.upstream.describe_source(source))).await;
         }
     }
 
-    async fn copy_blocks(
+    /// `block` follows the head, or the other stream has sent it before.
+    async fn accept_block(
         &mut self,
         source: ReplicaId,
+        mut block: VerifiedBlock,
         state: &mut LedgerState,
-    ) -> Result<std::convert::Infallible, StreamEnd> {
-        let (upstream, first_height) = (self.upstream.clone(), state.head.height + 1);
-        let stream = upstream.client.subscribe_blocks(source, first_height..=u64::MAX).await;
-        let progress =
-            StreamProgress { start_timestamp_ms: state.head.timestamp_ms, wait_duration: Duration::ZERO };
-        let (mut stream, mut deadline) =
-            (stream.map_err(StreamEnd::Failed)?, self.start_deadline(state, progress));
-        let preferred =
-            Vec::from_iter(upstream.client.list_followers().into_iter().take_while(|&id| id != source));
-        loop {
-            let mut block = self.receive_block((source, &mut stream), state, &mut deadline).await?;
-            if !upstream.is_confirmed() {
-                return Err(StreamEnd::Interrupted);
-            }
-            let (record, height) = (&block.record, state.head.height + 1);
-            if record.summary.previous != state.head.summary {
-                return Err(StreamEnd::Conflict { height });
-            } else if !continues_lanes(state, record) {
-                let detail = format!("the batches at height {height} do not continue their lanes").into();
-                let failure = ReplicaFailure { replica: source, kind: FailureKind::InvalidAnswer, detail };
-                return Err(StreamEnd::Failed(failure));
-            }
-            state.advance(record);
+    ) -> Result<(), ReplicaFailure> {
+        let (height, timestamp_ms) = (block.record.header.height, block.record.header.timestamp_ms);
+        if height > state.head.height && !continues_lanes(state, &block.record) {
+            let detail = format!("the batches at height {height} do not continue their lanes").into();
+            return Err(ReplicaFailure { replica: source, kind: FailureKind::InvalidAnswer, detail });
+        }
+        self.sources.record_block(self.wait_duration, source, Position { height, timestamp_ms });
+        self.report_source().await;
+        if height > state.head.height {
+            state.advance(&block.record);
             let items = self.proofs.certify_block(&mut block);
             if !items.is_empty() {
-                upstream.send_input(LogInput::Items(items)).await;
+                self.upstream.send_input(LogInput::Items(items)).await;
             }
-            self.failures.clear();
-            if height == first_height {
-                upstream.send_report(Report::Source(upstream.describe_source(source))).await;
-            }
-            upstream.send_input(LogInput::Block(block.into())).await;
-            if *upstream.is_head_paused.borrow() || preferred.iter().any(|&upstream| self.is_due(upstream)) {
-                return Err(StreamEnd::Interrupted);
+            self.upstream.send_input(LogInput::Block(block.into())).await;
+        }
+        Ok(())
+    }
+
+    async fn record_failure(&mut self, failure: ReplicaFailure) {
+        let (is_pruned, previous_count) =
+            (failure.kind == FailureKind::Refused(ErrorCode::Pruned), self.sources.count_pruned_refusals());
+        self.sources.record_failure(self.wait_duration, failure.replica, is_pruned);
+        self.upstream.send_report(Report::Failure(self.upstream.describe_failure(&failure))).await;
+        if (previous_count, self.sources.count_pruned_refusals()) == (0, 1)
+            && self.sources.iter_streams().next().is_none()
+        {
+            // The members keep pruning, so the silent sources are awaited together.
+            let answers = Inventories::fetch_from_sources(&self.upstream).await.answers;
+            for source in self.upstream.list_sources() {
+                if !answers.contains_key(&source) && !self.sources.has_failed(source) {
+                    self.sources.record_failure(self.wait_duration, source, false);
+                }
             }
         }
-    }
-
-    async fn receive_block(
-        &mut self,
-        (source, stream): (ReplicaId, &mut BlockStream),
-        state: &LedgerState,
-        deadline: &mut Deadline,
-    ) -> Result<VerifiedBlock, StreamEnd> {
-        let (mut block, head) = (std::pin::pin!(stream.receive_block()), &state.head);
-        loop {
-            if deadline.remaining.is_zero() {
-                let (has_block, is_current) =
-                    (head.height > deadline.start_height, head.height >= deadline.confirmed_height);
-                let is_fast_enough = head.timestamp_ms >= deadline.sufficient_timestamp_ms
-                    || (self.is_link_slow()
-                        && deadline.progress.is_sufficient_on_slow_link(head.timestamp_ms));
-                if !(has_block && (is_current || is_fast_enough)) {
-                    let detail = format!(
-                        "it has reached only height {} of at least {} within {:?}",
-                        head.height,
-                        deadline.confirmed_height.max(head.height + 1),
-                        self.get_timeout()
-                    );
-                    self.timeout_count += usize::from(!has_block);
-                    self.slow_sources.extend(has_block.then_some(source));
-                    let failure =
-                        ReplicaFailure { replica: source, kind: FailureKind::Timeout, detail: detail.into() };
-                    return Err(StreamEnd::Failed(failure));
-                }
-                if is_current {
-                    (self.timeout_count, self.slow_sources) = Default::default();
-                }
-                *deadline = self.start_deadline(state, deadline.progress);
-            }
-            let started_at = Instant::now();
-            let result = timeout(deadline.remaining, &mut block).await;
-            let elapsed = started_at.elapsed();
-            deadline.remaining = deadline.remaining.saturating_sub(elapsed);
-            deadline.progress.wait_duration += elapsed;
-            if let Ok(result) = result {
-                return result.map_err(StreamEnd::Failed);
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns after how many seconds a source is replaced that sends `block_time_ms` per second. The previous stream
-    /// occupies the link for the first 2 s.
-    fn compute_stream_duration_s(block_time_ms: u64) -> Option<u64> {
-        (3..600).step_by(3).find(|&second| {
-            let progress =
-                StreamProgress { start_timestamp_ms: 9_000, wait_duration: Duration::from_secs(second) };
-            !progress.is_sufficient_on_slow_link(9_000 + (second - 2) * block_time_ms)
-        })
-    }
-
-    #[test]
-    fn slow_link_keeps_a_source_that_is_faster_than_block_time_for_a_bounded_time() {
-        assert_eq!(compute_stream_duration_s(1_300), Some(60));
-        assert_eq!(compute_stream_duration_s(1_000), Some(60));
-        assert_eq!(compute_stream_duration_s(500), Some(6));
-    }
-
-    #[test]
-    fn source_that_held_the_head_on_a_slow_link_is_avoided_for_as_long() {
-        let compute_delay_s = |previous_s: Option<u64>, stream_s, is_link_slow| {
-            let previous = previous_s.map(Duration::from_secs);
-            compute_retry_delay(previous, Duration::from_secs(stream_s), is_link_slow).as_secs()
-        };
-        assert_eq!(compute_delay_s(None, MAX_SLOW_STREAM_DURATION.as_secs() + 3, true), 60);
-        assert_eq!(compute_delay_s(Some(1), 57, true), 57);
-        assert_eq!(compute_delay_s(Some(8), 3, true), 16);
-        assert_eq!(compute_delay_s(Some(8), 57, false), 16);
-        assert_eq!(compute_delay_s(Some(40), 3, false), 60);
-        assert_eq!(compute_delay_s(Some(40), 60, false), 1);
-    }
-
-    #[test]
-    fn link_is_slow_only_once_a_correct_member_must_have_been_slow() {
-        let mut slow_sources = BTreeSet::from_iter((0..3).filter_map(ReplicaId::from_follower_index));
-        slow_sources.insert(ReplicaId::from_index(0));
-        assert_eq!(slow_sources.len(), 4);
-        assert!(!is_link_slow(&slow_sources, 2));
-        slow_sources.insert(ReplicaId::from_index(1));
-        assert!(is_link_slow(&slow_sources, 2));
     }
 }

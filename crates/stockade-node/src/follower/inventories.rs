@@ -1,18 +1,61 @@
-//! Asks all sources at once what they store.
+//! Asks the sources what they store: periodically, which also renews the follower's pins, and all at once on demand.
 //!
 //! Bound: a silent source delays the others' answers by [`STRAGGLER_TIMEOUT`].
 //! Memory: one inventory per source.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use stockade_client::Inventory;
+use stockade_client::{Inventory, proto::InventoryRequest};
 use stockade_types::ReplicaId;
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
 
 use super::upstream::Upstream;
 
 /// How long the remaining sources are awaited once a quorum of members has answered.
-pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Keeps at most one call open per source. A source that does not answer loses its inventory, so that nothing waits for it.
+pub async fn poll_inventories(upstream: Arc<Upstream>) {
+    let (mut pin_updates, mut calls, mut asked_sources) =
+        (upstream.pins.subscribe(), JoinSet::new(), BTreeSet::new());
+    loop {
+        let (sources, pins, due_at) =
+            (upstream.list_sources(), *pin_updates.borrow_and_update(), Instant::now() + POLL_INTERVAL);
+        upstream
+            .inventories
+            .send_modify(|inventories| inventories.retain(|source, _| sources.contains(source)));
+        for source in sources.into_iter().filter(|&source| asked_sources.insert(source)) {
+            let client = upstream.client.clone();
+            calls.spawn(async move { (source, client.get_inventory(source, pins).await) });
+        }
+        // A new pin must not wait for the next interval.
+        let has_new_pin = |newest: &InventoryRequest| {
+            newest.snapshot_height.is_some_and(|height| pins.snapshot_height != Some(height))
+                || newest.first_needed_height.is_some() && pins.first_needed_height.is_none()
+        };
+        loop {
+            tokio::select! {
+                Some(Ok((source, inventory))) = calls.join_next() => {
+                    asked_sources.remove(&source);
+                    upstream.inventories.send_modify(|inventories| match inventory {
+                        Ok(inventory) => _ = inventories.insert(source, Arc::new(inventory)),
+                        Err(_) => _ = inventories.remove(&source),
+                    });
+                }
+                _ = pin_updates.wait_for(has_new_pin) => break,
+                () = sleep_until(due_at) => break,
+            }
+        }
+    }
+}
 
 pub struct Inventories {
     pub answers: BTreeMap<ReplicaId, Inventory>,
@@ -22,8 +65,8 @@ pub struct Inventories {
 impl Inventories {
     pub async fn fetch_from_sources(upstream: &Upstream) -> Self {
         let start_call = |source| {
-            let client = upstream.client.clone();
-            async move { Some((source, client.get_inventory(source).await.ok()?)) }
+            let (client, pins) = (upstream.client.clone(), *upstream.pins.borrow());
+            async move { Some((source, client.get_inventory(source, pins).await.ok()?)) }
         };
         let calls = upstream.list_sources().into_iter().map(start_call).collect();
         let mut inventories = Self { answers: BTreeMap::new(), calls };
@@ -33,7 +76,7 @@ impl Inventories {
         inventories
     }
 
-    pub fn iter_member_answers(&self) -> impl Iterator<Item = &Inventory> {
+    fn iter_member_answers(&self) -> impl Iterator<Item = &Inventory> {
         let answers = self.answers.iter().filter(|(source, _)| source.to_follower_index().is_none());
         answers.map(|(_, inventory)| inventory)
     }
@@ -42,11 +85,5 @@ impl Inventories {
     pub async fn receive_answer(&mut self) -> bool {
         let result = self.calls.join_next().await;
         result.map(|result| self.answers.extend(result.ok().flatten())).is_some()
-    }
-
-    /// Adds the answers that have arrived since the last call.
-    pub fn collect_late_answers(&mut self) {
-        let results = std::iter::from_fn(|| self.calls.try_join_next());
-        self.answers.extend(results.filter_map(|result| result.ok().flatten()));
     }
 }

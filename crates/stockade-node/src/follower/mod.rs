@@ -3,29 +3,31 @@
 //! | Task | Job |
 //! |---|---|
 //! | [`confirmation`] | Asks a quorum for the end of the log, which yields the read lease and the read barriers |
-//! | [`head`] | Streams the next blocks from one source, and replaces a source that fails |
-//! | [`backfill`] | Fetches the missing and damaged blocks below the head |
-//! | [`gap_summaries`] | Fetches the summaries that link the blocks below a gap to the head |
+//! | [`inventories`] | Asks each source what it stores, and tells it what to keep |
+//! | [`head`] | Streams the next blocks from the sources that [`head_sources`] selects |
+//! | [`history`] | Runs the members' reconciler for the missing and damaged blocks below the head |
+//! | [`unproven_blocks`] | Fetches the proofs that `0b23896e` dropped below a gap |
 //! | [`snapshots`] | Downloads a certified snapshot, if the next block of the log or of the service is pruned |
 //! | [`results`] | Sends the requests of the result reconciler |
 //! | [`event_loop`] | Executes and stores what they have verified, and publishes the status |
 //!
 //! Invariant: the tasks pass on only verified data, and only the members' answers support a lease or a negative answer.
 
-mod backfill;
-mod backfill_plan;
+mod call_limits;
 mod config;
 mod confirmation;
 mod event_loop;
-mod gap_summaries;
 mod head;
+mod head_sources;
 mod health;
+mod history;
 mod inventories;
-mod pruning_race;
 mod results;
 mod snapshots;
+mod source_fetcher;
 mod stream_proofs;
 mod tls;
+mod unproven_blocks;
 mod upstream;
 
 use std::{
@@ -47,7 +49,7 @@ use crate::{
     ABANDONED_FILE, Application, IdentityError, NodeError, NodeStatus, ServiceHandle,
     api::ApiResources,
     descriptors::limit_connections,
-    driver::Clock,
+    driver::{Clock, LoopEnd},
     group_file_monitor::start_group_file_monitor,
     handle::create_handles,
     latency::StageLatencies,
@@ -70,7 +72,15 @@ pub fn run_follower(
     config: &FollowerConfig,
     service: Option<(Arc<dyn Application>, ServiceHandle)>,
 ) -> Result<(), NodeError> {
-    let result = start_and_follow(config, service.clone()).map_err(|error| match error {
+    let result = loop {
+        match start_and_follow(config, service.clone()) {
+            Ok(LoopEnd::Restart) => {
+                tracing::warn!("the newest checkpoint is usable again, so the follower starts from it")
+            }
+            result => break result.map(drop),
+        }
+    };
+    let result = result.map_err(|error| match error {
         NodeError::Start(StartError::AbandonedLog(_)) => {
             mark_abandoned(&config.data_directory);
             NodeError::FollowerAbandoned(config.data_directory.clone())
@@ -85,7 +95,7 @@ pub fn run_follower(
 fn start_and_follow(
     follower_config: &FollowerConfig,
     service: Option<(Arc<dyn Application>, ServiceHandle)>,
-) -> Result<(), NodeError> {
+) -> Result<LoopEnd, NodeError> {
     let mut epochs = GroupFile::read_from(&follower_config.group_file).map_err(IdentityError::from)?.epochs;
     let mut config = follower_config.to_node_config(epochs.get_group_id())?;
     if config.data_directory.join(ABANDONED_FILE).exists() {
@@ -183,8 +193,9 @@ fn start_tasks(upstream: &Arc<Upstream>) -> JoinSet<()> {
     tasks.spawn(confirmation::confirm_periodically(upstream.clone()));
     tasks.spawn(confirmation::search_later_epochs(upstream.clone()));
     tasks.spawn(head::follow_head(upstream.clone()));
-    tasks.spawn(backfill::fill_gaps(upstream.clone()));
-    tasks.spawn(gap_summaries::link_gaps(upstream.clone()));
+    tasks.spawn(inventories::poll_inventories(upstream.clone()));
+    tasks.spawn(history::reconcile_history(upstream.clone()));
+    tasks.spawn(unproven_blocks::fetch_missing_proofs(upstream.clone()));
     tasks.spawn(snapshots::supply_service(upstream.clone()));
     tasks.spawn(results::exchange_results(upstream.clone()));
     tasks

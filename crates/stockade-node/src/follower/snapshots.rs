@@ -2,7 +2,7 @@
 //!
 //! Invariant: a snapshot is stored only if `f + 1` keys of the newest epoch have signed it, and no `f + 1` have signed
 //! another one at its height. Each part is verified before it is written.
-//! Memory: [`MAX_OFFERS`] offers per source, [`CONCURRENT_CHUNKS`] chunks, and the replica's state in the snapshot.
+//! Memory: [`MAX_OFFERS`] offers per source, one [`SourceFetcher`], and the replica's state in the snapshot.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -12,21 +12,34 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use stockade_client::Inventory;
+use stockade_gossip::Outcome;
 use stockade_replica::{SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotOffer, StorageInput};
-use stockade_types::{Checkpoint, MAX_MEMBERS, Membership, ReplicaId, Signature};
-use tokio::task::block_in_place;
+use stockade_sync::{CatchUpRequest, Download, ServiceOutput};
+use stockade_types::{Checkpoint, HistoryRequest, MAX_MEMBERS, MemberSet, Membership, ReplicaId, Signature};
+use tokio::{task::block_in_place, time::timeout};
 
 use super::{
     inventories::Inventories,
+    source_fetcher::SourceFetcher,
     upstream::{Report, Upstream},
 };
-use crate::service::SnapshotStore;
+use crate::service::{PartialSnapshot, SnapshotStore};
 
 /// More than a correct source has.
 const MAX_OFFERS: usize = 8;
-const CONCURRENT_CHUNKS: usize = 2;
+/// A download ends after this long without a part if at most `f` members offer the snapshot, and else after the second time.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(80);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// What a snapshot is downloaded for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Consumer {
+    Log,
+    /// It needs a snapshot with a service's state.
+    Service,
+}
 
 #[derive(Default)]
 struct Candidate {
@@ -40,7 +53,7 @@ pub async fn supply_service(upstream: Arc<Upstream>) {
     let mut needed_heights = upstream.needed_snapshot_height.subscribe();
     while let Ok(Some(min_height)) = needed_heights.wait_for(Option::is_some).await.map(|height| *height) {
         upstream.wait_for_confirmation().await;
-        if let Err(cause) = download_snapshot(&upstream, min_height).await {
+        if let Err(cause) = download_snapshot(&upstream, min_height, Consumer::Service).await {
             upstream.send_report(Report::ServiceSnapshotFailure(cause)).await;
         }
         tokio::time::sleep(RETRY_DELAY).await;
@@ -74,32 +87,42 @@ fn select_certified(
 
 /// Stores the newest available snapshot from `min_height` on. Returns the replica's state in it, and the epoch of the next
 /// block. An error continues a sentence.
-pub async fn download_snapshot(upstream: &Upstream, min_height: u64) -> Result<(Checkpoint, u64), String> {
+pub async fn download_snapshot(
+    upstream: &Arc<Upstream>,
+    min_height: u64,
+    consumer: Consumer,
+) -> Result<(Checkpoint, u64), String> {
     let store = upstream.snapshot_store.lock().await;
     let mut inventories = Inventories::fetch_from_sources(upstream).await;
-    let result = download_offered_snapshot(upstream, &store, &inventories, min_height).await;
+    let result = download_offered_snapshot(upstream, &store, &inventories, (min_height, consumer)).await;
     let answer_count = inventories.answers.len();
     while result.is_err() && inventories.receive_answer().await {}
     if inventories.answers.len() == answer_count {
         return result;
     }
-    download_offered_snapshot(upstream, &store, &inventories, min_height).await
+    download_offered_snapshot(upstream, &store, &inventories, (min_height, consumer)).await
+}
+
+fn decode_offers(inventory: &Inventory) -> Vec<SnapshotOffer> {
+    borsh::from_slice(&inventory.snapshot_offers).unwrap_or_default()
 }
 
 async fn download_offered_snapshot(
-    upstream: &Upstream,
+    upstream: &Arc<Upstream>,
     store: &SnapshotStore,
     inventories: &Inventories,
-    min_height: u64,
+    (min_height, consumer): (u64, Consumer),
 ) -> Result<(Checkpoint, u64), String> {
-    let decode_offers =
-        |source| Some((source, borsh::from_slice(&inventories.answers.get(&source)?.snapshot_offers).ok()?));
-    let offers = upstream.list_sources().into_iter().filter_map(decode_offers).collect();
+    let offers =
+        inventories.answers.iter().map(|(&source, inventory)| (source, decode_offers(inventory))).collect();
     let membership = upstream.client.get_epochs().get_newest().clone();
     let mut error = format!("no source offers a certified snapshot from height {min_height} on");
     let candidates = block_in_place(|| select_certified(offers, &membership));
     for (id, candidate) in candidates.into_iter().rev().filter(|(id, _)| id.height >= min_height) {
-        match store_snapshot(upstream, store, id, candidate).await {
+        upstream.download_height.send_replace(Some(id.height));
+        let result = store_snapshot(upstream, store, (id, consumer), candidate).await;
+        upstream.download_height.send_replace(None);
+        match result {
             Ok((manifest, state)) if manifest.epoch <= membership.epoch.number => {
                 let checkpoint = Checkpoint { height: id.height, replay_from_height: id.height + 1, state };
                 return Ok((checkpoint, manifest.epoch));
@@ -113,46 +136,92 @@ async fn download_offered_snapshot(
     Err(error)
 }
 
-/// Asks the holders in order, except that one which fails or sends an invalid part is then asked last.
-async fn fetch_part<T>(
-    upstream: &Upstream,
-    holders: &std::sync::Mutex<Vec<ReplicaId>>,
-    (id, chunk_index): (SnapshotId, Option<u32>),
-    verify_part: impl Fn(Bytes) -> Option<T>,
-) -> io::Result<T> {
-    let lock_holders = || holders.lock().expect("no thread panics while it holds the lock");
-    let ordered_holders = lock_holders().clone();
-    for holder in ordered_holders {
-        let part = upstream.client.get_snapshot_part(holder, id.digest, chunk_index).await;
-        if let Some(part) = part.ok().and_then(&verify_part) {
-            return Ok(part);
-        }
-        lock_holders().sort_by_key(|&other| other == holder);
-    }
-    let part = chunk_index.map_or("the manifest".into(), |index| format!("chunk {index}"));
-    Err(io::Error::other(format!("no holder supplies {part}")))
+/// Returns the holder ids of the sources whose newest inventory offers `id`.
+fn find_holders(upstream: &Upstream, id: SnapshotId) -> MemberSet {
+    let inventories = upstream.inventories.borrow().clone();
+    let has_offer = |source| {
+        inventories
+            .get(&source)
+            .is_some_and(|inventory| decode_offers(inventory).iter().any(|offer| offer.id == id))
+    };
+    upstream
+        .list_holders()
+        .into_iter()
+        .filter(|&(_, source)| has_offer(source))
+        .map(|(holder, _)| holder)
+        .collect()
 }
 
 /// Keeps the chunks of an earlier attempt.
-async fn store_snapshot(
-    upstream: &Upstream,
+async fn fetch_parts(
+    upstream: &Arc<Upstream>,
     store: &SnapshotStore,
-    id: SnapshotId,
+    (id, consumer): (SnapshotId, Consumer),
+    sources: &[ReplicaId],
+) -> io::Result<PartialSnapshot> {
+    let get_now = || upstream.clock.get_now().instant;
+    let (mut download, mut fetcher) = (Download::new(get_now(), id), SourceFetcher::new(upstream.clone()));
+    let first_holders = upstream.list_holders().into_iter().filter(|(_, source)| sources.contains(source));
+    let mut holders: MemberSet = first_holders.map(|(holder, _)| holder).collect();
+    let (mut file, mut checked_at) = (None::<PartialSnapshot>, get_now());
+    loop {
+        if download.take_completion(u64::MAX)
+            && let Some(file) = file.take()
+        {
+            return Ok(file);
+        }
+        if get_now() - checked_at >= RETRY_DELAY {
+            let (offering, membership) =
+                (find_holders(upstream, id), upstream.client.get_epochs().get_newest().clone());
+            let has_correct_holder =
+                (offering & membership.members).len() >= membership.thresholds.one_honest;
+            let stall_timeout = if has_correct_holder { MAX_STALL_TIMEOUT } else { STALL_TIMEOUT };
+            if download.get_waiting_since().is_some_and(|since| get_now() - since >= stall_timeout) {
+                return Err(io::Error::other(format!("no holder has supplied a part for {stall_timeout:?}")));
+            }
+            (holders, checked_at) = (holders | offering, get_now());
+        }
+        fetcher.set_needs(
+            download.get_needs(holders, 0).into_iter().map(|(request, spec)| (request.into(), spec)),
+        );
+        let Ok(response) = timeout(RETRY_DELAY, fetcher.receive_response()).await else { continue };
+        let (outcome, output) = match (response.request, response.body.clone()) {
+            (CatchUpRequest::History(HistoryRequest::SnapshotPart { chunk_index, .. }), Some(body)) => {
+                download.handle_response(get_now(), chunk_index, body)
+            }
+            _ => (Outcome::Missing, None),
+        };
+        fetcher.record_outcome(&response, outcome);
+        match (output, &file) {
+            (Some(ServiceOutput::OpenDownload(manifest)), _) => {
+                if consumer == Consumer::Service && manifest.service_bytes.is_none() {
+                    return Err(io::Error::other("it has no state of a service"));
+                }
+                tracing::info!(
+                    height = id.height,
+                    size_bytes = manifest.get_total_bytes(),
+                    "downloading a snapshot"
+                );
+                let file = file.insert(block_in_place(|| store.open_download(manifest))?);
+                let missing_chunks = block_in_place(|| file.list_missing_chunks());
+                download.set_missing_chunks(get_now(), missing_chunks);
+            }
+            (Some(ServiceOutput::StoreChunk { index, chunk }), Some(file)) => {
+                block_in_place(|| file.write_chunk(index, &chunk))?
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn store_snapshot(
+    upstream: &Arc<Upstream>,
+    store: &SnapshotStore,
+    (id, consumer): (SnapshotId, Consumer),
     Candidate { signatures, holders }: Candidate,
 ) -> io::Result<(Arc<SnapshotManifest>, Bytes)> {
-    let holders = std::sync::Mutex::new(holders);
-    let verify_manifest =
-        |part: Bytes| SnapshotManifest::decode(&part).filter(|manifest| manifest.compute_id() == id);
-    let manifest = Arc::new(fetch_part(upstream, &holders, (id, None), verify_manifest).await?);
-    tracing::info!(height = id.height, size_bytes = manifest.get_total_bytes(), "downloading a snapshot");
-    let download = block_in_place(|| store.open_download(manifest.clone()))?;
-    let store_chunk = async |index| {
-        let verify_chunk = |chunk: Bytes| manifest.verify_chunk(index, &chunk).then_some(chunk);
-        let chunk = fetch_part(upstream, &holders, (id, Some(index)), verify_chunk).await?;
-        download.write_chunk(index, &chunk)
-    };
-    let indexes = block_in_place(|| download.list_missing_chunks());
-    stream::iter(indexes).map(store_chunk).buffer_unordered(CONCURRENT_CHUNKS).try_collect::<()>().await?;
+    let download = fetch_parts(upstream, store, (id, consumer), &holders).await?;
+    let manifest = download.manifest.clone();
     let certification = SnapshotCertification::from_certified_offer(SnapshotOffer {
         id,
         signatures: signatures.into_iter().collect(),

@@ -2,17 +2,20 @@
 //!
 //! Memory: [`MAX_QUEUED_INPUTS`] blocks, and as many reports.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use stockade_client::{Client, ClientError, LogEnd, ReplicaFailure, VerifiedBlock};
+use stockade_client::{
+    Client, ClientError, Inventory, LogEnd, ReplicaFailure, VerifiedBlock, proto::InventoryRequest,
+};
 use stockade_consensus::LedgerState;
 use stockade_results::ResultClaims;
 use stockade_storage::Reader;
+use stockade_sync::StoredHistory;
 use stockade_types::{
-    Checkpoint, HeightRanges, HistoryItem, Instant, MemberSet, READ_LEASE_DURATION, ReplicaId, ResultPeers,
-    ResultRequest,
+    Checkpoint, DeliverySummary, HistoryItem, Instant, MAX_MEMBERS, MemberSet, READ_LEASE_DURATION,
+    ReplicaId, ResultPeers, ResultRequest,
 };
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
@@ -34,9 +37,8 @@ pub enum LogInput {
     Block(Box<VerifiedBlock>),
     /// The number is the epoch of the next block.
     Snapshot(Checkpoint, u64),
+    /// Prove the next blocks.
     Items(Vec<HistoryItem>),
-    /// Answered once all earlier items are readable.
-    Flush(oneshot::Sender<()>),
 }
 
 /// The event loop takes these at any time.
@@ -57,6 +59,10 @@ pub enum Report {
     Conflict {
         height: u64,
     },
+    /// Verified items below the head, or repairs, which a full disk needs too. Their sender bounds the unstored ones.
+    Items(Vec<HistoryItem>),
+    /// Answered once all earlier [`Self::Items`] are readable.
+    Flush(oneshot::Sender<()>),
     ResultClaims(ResultClaims, ResultPeers),
     StatedResults(StatedResults),
     ResultResponse {
@@ -81,15 +87,30 @@ pub struct Upstream {
     pub notifier: Notifier,
     log_inputs: mpsc::Sender<LogInput>,
     reports: mpsc::Sender<Report>,
-    /// The start of the newest confirmation that the event loop has accepted, and its height.
-    pub confirmation: watch::Sender<Option<(Instant, u64)>>,
+    /// The start of the newest confirmation that the event loop has accepted, and its block.
+    pub confirmation: watch::Sender<Option<(Instant, Option<DeliverySummary>)>>,
     pub barrier_token: watch::Sender<u64>,
-    /// The missing and damaged heights that the follower retains.
-    pub needed_heights: watch::Sender<HeightRanges>,
-    /// See [`super::pruning_race`].
-    pub is_head_paused: watch::Sender<bool>,
+    /// The newest one of each source that answers.
+    pub inventories: watch::Sender<BTreeMap<ReplicaId, Arc<Inventory>>>,
+    /// What the sources are asked to keep.
+    pub pins: watch::Sender<InventoryRequest>,
+    /// The snapshot that is being downloaded.
+    pub download_height: watch::Sender<Option<u64>>,
+    /// Its `expired_height` is not above the first block that the service replays.
+    pub stored_history: watch::Sender<StoredHistory>,
+    /// The lowest height whose results the follower lacks, although `f + 1` members have them and they are not new.
+    pub awaited_result_height: watch::Sender<Option<u64>>,
+    pub is_archive: bool,
     pub needed_snapshot_height: watch::Sender<Option<u64>>,
     pub result_needs: watch::Sender<Vec<(ResultRequest, MemberSet)>>,
+}
+
+async fn wait_for_answer<T>(answer: oneshot::Receiver<T>) -> T {
+    match answer.await {
+        Ok(answer) => answer,
+        // The process is stopping.
+        Err(_) => std::future::pending().await,
+    }
 }
 
 impl Upstream {
@@ -114,8 +135,12 @@ impl Upstream {
             reports: report_sender,
             confirmation: Default::default(),
             barrier_token: Default::default(),
-            needed_heights: Default::default(),
-            is_head_paused: Default::default(),
+            inventories: Default::default(),
+            pins: watch::Sender::new(InventoryRequest { caller_id: rand::random(), ..Default::default() }),
+            download_height: Default::default(),
+            stored_history: watch::Sender::new(service.describe_history()),
+            awaited_result_height: Default::default(),
+            is_archive: config.settings.snapshots.retention_s.is_none(),
             needed_snapshot_height: Default::default(),
             result_needs: Default::default(),
         };
@@ -131,15 +156,18 @@ impl Upstream {
         self.reports.send(report).await.ok();
     }
 
-    /// Returns the event loop's answer to the input that `create_input` returns.
-    pub async fn ask_event_loop<T>(&self, create_input: fn(oneshot::Sender<T>) -> LogInput) -> T {
+    /// Returns the state after all earlier inputs.
+    pub async fn fetch_state(&self) -> Box<LedgerState> {
         let (reply, answer) = oneshot::channel();
-        self.send_input(create_input(reply)).await;
-        match answer.await {
-            Ok(answer) => answer,
-            // The process is stopping.
-            Err(_) => std::future::pending().await,
-        }
+        self.send_input(LogInput::GetState(reply)).await;
+        wait_for_answer(answer).await
+    }
+
+    /// Returns once all earlier [`Report::Items`] are readable.
+    pub async fn flush_items(&self) {
+        let (reply, answer) = oneshot::channel();
+        self.send_report(Report::Flush(reply)).await;
+        wait_for_answer(answer).await
     }
 
     /// Returns whether a quorum has recently confirmed the client's epochs. Keys that a later epoch has retired could
@@ -156,8 +184,20 @@ impl Upstream {
         }
     }
 
-    pub fn get_confirmed_height(&self) -> u64 {
-        self.confirmation.borrow().map_or(0, |(_, height)| height)
+    pub fn get_confirmed_block(&self) -> Option<DeliverySummary> {
+        self.confirmation.borrow().and_then(|(_, block)| block)
+    }
+
+    /// Returns the source behind each holder id. The reconcilers and the fetcher name holders by member ids, so each
+    /// configured upstream gets an id that no member has.
+    pub fn list_holders(&self) -> BTreeMap<ReplicaId, ReplicaId> {
+        let members = self.client.get_epochs().get_newest().members;
+        let unused_ids =
+            (0..MAX_MEMBERS).rev().map(ReplicaId::from_index).filter(|&id| !members.contains(id));
+        unused_ids
+            .zip(self.client.list_followers())
+            .chain(members.iter().map(|member| (member, member)))
+            .collect()
     }
 
     /// Returns the configured upstreams in order, and then the members in random order.

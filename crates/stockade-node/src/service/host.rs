@@ -1,6 +1,10 @@
 //! The event loop's side of the service and snapshot threads. No method waits for either.
 
-use std::{convert::Infallible, ops::Range, sync::Arc};
+use std::{
+    convert::Infallible,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use bytes::Bytes;
 use stockade_replica::{
@@ -9,6 +13,7 @@ use stockade_replica::{
 };
 use stockade_results::serve_request_without_service;
 use stockade_storage::{Reader, Writer};
+use stockade_sync::FollowerNeeds;
 use stockade_types::{
     BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now, ResultRequest,
     SecretKey, is_bug_planted,
@@ -88,6 +93,7 @@ pub(crate) struct ServiceHost {
     /// `None` at a follower.
     pin_writer: Option<PinWriter>,
     catch_up: CatchUpStatus,
+    follower_needs: Arc<Mutex<FollowerNeeds>>,
     attachment: Option<Attachment>,
     /// Replaces `attachment` at a follower without a service.
     mirror: Option<ResultMirror>,
@@ -137,6 +143,7 @@ impl ServiceHost {
             retention,
             pin_writer,
             catch_up: CatchUpStatus::default(),
+            follower_needs: Arc::default(),
             attachment: None,
             mirror,
         };
@@ -195,7 +202,7 @@ impl ServiceHost {
         ServedHistory(self.reader.clone(), self.store.clone(), self.get_results().cloned())
     }
 
-    fn describe_history(&self) -> StoredHistory {
+    pub fn describe_history(&self) -> StoredHistory {
         // In this order, a first height from before a snapshot was installed has a final height from before it too.
         let final_height = self.reader.get_final_height();
         StoredHistory {
@@ -231,7 +238,10 @@ impl ServiceHost {
         protocol.handle_input(now, Input::Storage(scrub));
         let has_spare_space = self.reader.get_disk_usage().has_spare_space;
         protocol.handle_input(now, Input::Storage(StorageInput::SpareSpace(has_spare_space)));
+        let follower_needs = std::mem::take(&mut *lock(&self.follower_needs));
+        protocol.handle_input(now, Input::Storage(StorageInput::FollowerNeeds(follower_needs)));
         let status = ServiceStatus {
+            follower_needs: self.follower_needs.clone(),
             snapshot_heights: self.store.list_ids().iter().map(|id| id.height).collect(),
             certified_snapshot_height: self.catch_up.certified_snapshots.iter().map(|id| id.height).max(),
             effective_interval_blocks: self.catch_up.snapshot_interval_blocks.map(u64::from),

@@ -41,7 +41,7 @@ pub(crate) use host::ServiceHost;
 pub(crate) use notification::ServiceNotification;
 pub(crate) use results::StatedResults;
 pub(crate) use results::{ResultQuery, ResultSection};
-pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
+pub(crate) use snapshots::{PartialSnapshot, SNAPSHOT_DIRECTORY, SnapshotStore};
 pub use state::{HeldResults, ServiceState};
 pub use status::ServiceStatus;
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};

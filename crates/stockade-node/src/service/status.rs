@@ -46,4 +46,7 @@ pub struct ServiceStatus {
     pub(crate) gateway: Option<ServiceGateway>,
     #[serde(skip)]
     pub(crate) snapshot_store: Option<std::sync::Arc<super::SnapshotStore>>,
+    /// The API adds to them, and the event loop takes them.
+    #[serde(skip)]
+    pub(crate) follower_needs: std::sync::Arc<std::sync::Mutex<stockade_sync::FollowerNeeds>>,
 }

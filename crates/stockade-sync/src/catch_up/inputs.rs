@@ -1,12 +1,12 @@
 //! Routes what the links, the disk and the service report.
 
 use bytes::Bytes;
-use stockade_types::{Checkpoint, Digest, EpochChain, Instant, RecoveryId, ReplicaId};
+use stockade_types::{Checkpoint, Digest, EpochChain, Instant, RecoveryId, ReplicaId, is_bug_planted};
 
 use super::CatchUp;
 use crate::{
     CatchUpContext, CatchUpEvent, CatchUpFrame, HistoryFetcher, Inventory, ServiceInput, ServiceOutput,
-    SnapshotPolicy, StorageInput,
+    SnapshotPolicy, StorageInput, StoredHistory,
     gap_wait::GapWait,
     inventory::PeerHead,
     plan::{BlockedReason, Mode},
@@ -109,6 +109,9 @@ impl CatchUp {
                 self.driver.first_service_height = has_service.then_some(1);
             }
             StorageInput::History(stored) => {
+                if self.reconciler.get_stored_history().is_none() {
+                    self.restore_pins(context.now, &stored);
+                }
                 self.reconciler.set_stored_history(stored);
                 // At a start, this input follows the stored snapshots and precedes the service's first block.
                 self.create_recovery_snapshots(context);
@@ -116,8 +119,12 @@ impl CatchUp {
             StorageInput::Scrub { is_pending } => self.promotion.is_scrub_pending = is_pending,
             StorageInput::Pins(pins) => self.gap_pinner.handle_stored_pins(&pins, context.position.height),
             StorageInput::ReadFailed => self.driver.has_failed_read = true,
-            StorageInput::Report(report) => self.reconciler.handle_report(context, report),
+            StorageInput::Report(report) => self.reconciler.handle_report(context.position.epochs, report),
             StorageInput::SpareSpace(has_spare_space) => self.driver.has_spare_space = has_spare_space,
+            StorageInput::FollowerNeeds(needs) => {
+                self.history_pin.record_follower_needs(context.now, &needs);
+                self.follower_snapshots.record_statements(context.now, needs.snapshot_heights);
+            }
             StorageInput::SnapshotInProgress(height) => self.certifier.set_written_height(height),
             StorageInput::SnapshotStored { id, size_bytes, certification } => {
                 self.certifier.add_snapshot(id, size_bytes, certification);
@@ -132,6 +139,15 @@ impl CatchUp {
             StorageInput::DownloadFailed { needs_older_space } => {
                 self.fail_download(context.now, needs_older_space)
             }
+        }
+    }
+
+    /// The previous process may have kept blocks and a snapshot for peers, whose statements have yet to arrive.
+    fn restore_pins(&mut self, now: Instant, stored: &StoredHistory) {
+        if !is_bug_planted("restart_ends_pins") {
+            self.history_pin.restore_statement(now, stored);
+            self.follower_snapshots
+                .record_statements(now, self.certifier.find_surplus_height().into_iter().collect());
         }
     }
 

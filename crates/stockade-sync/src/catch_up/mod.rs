@@ -20,10 +20,11 @@ use crate::{
     BlockClock, CatchUpContext, CatchUpEvent, CatchUpFrame, CatchUpStatus, FetchedBlock, GroupSpace,
     HistoryFetcher, PeerInventory, ServiceOutput, SnapshotPolicy, SnapshotSource,
     epochs::EpochFetcher,
+    follower::FollowerSnapshots,
     gap_pins::{GapPinner, PinContext},
     gap_priority::{GapPriority, GapSample},
     gap_wait::{GapProgress, GapWait},
-    history::Reconciler,
+    history::{Links, Reconciler},
     history_pin::HistoryPin,
     inventory_sender::InventorySender,
     plan::{LocalLog, Mode, Offers, choose_plan},
@@ -71,6 +72,7 @@ pub struct CatchUp {
     block_clock: BlockClock,
     /// See [`Self::record_head_time`].
     head_age: Duration,
+    follower_snapshots: FollowerSnapshots,
     promotion: Promotion,
     epochs: EpochFetcher,
     schedule: SnapshotSchedule,
@@ -103,13 +105,14 @@ impl CatchUp {
             replay: Replay::default(),
             replay_rate: ReplayRate::Unmeasured,
             downloader: Downloader::default(),
-            reconciler: Reconciler::default(),
+            reconciler: Reconciler::new(Links::Authenticated),
             gap_wait: GapWait::NoGap,
             gap_priority: GapPriority::default(),
             history_pin: HistoryPin::default(),
             gap_pinner: GapPinner::default(),
             block_clock: BlockClock::default(),
             head_age: Duration::MAX,
+            follower_snapshots: FollowerSnapshots::default(),
             promotion: Promotion::default(),
             epochs: EpochFetcher::new(),
             schedule: SnapshotSchedule::default(),
@@ -248,8 +251,9 @@ impl CatchUp {
         self.update_plan(context);
         self.update_gap_wait(context);
         self.update_gap_priority(context);
-        self.history_pin.expire_statements(context.now);
         self.update_gap_pins(context);
+        self.history_pin
+            .expire_statements(context.now, (context.peers - self.peers.get_linked_peers()).is_empty());
         self.divergence.compare_samples(context.peers, context.position.epochs.get_newest().thresholds);
         self.publish_reports(context);
         if self.driver.first_service_height.is_some() {
@@ -288,7 +292,10 @@ impl CatchUp {
 
     fn update_snapshots(&mut self, context: &CatchUpContext) {
         let newest = context.position.epochs.get_newest();
-        let (signer, has_spare_space) = ((self.replica, context.key), self.driver.has_spare_space);
+        self.follower_snapshots.state_use(context.now, &self.certifier, &mut self.peers);
+        let is_releasing = self.history_pin.is_releasing_space(context.now, self.driver.has_spare_space);
+        let (signer, has_spare_space) =
+            ((self.replica, context.key), self.driver.has_spare_space || is_releasing);
         let outputs =
             self.certifier.update_snapshots(context.now, &self.peers, newest, signer, has_spare_space);
         self.push_outputs(outputs);
@@ -360,7 +367,7 @@ impl CatchUp {
         let one_honest = context.position.epochs.get_newest().thresholds.one_honest;
         let is_expiring = !self.driver.has_retention
             && !missing.is_empty()
-            && self.find_expiring_height(one_honest).is_some();
+            && self.reconciler.find_expiring_height(&self.peers, one_honest).is_some();
         let (missing_block_count, group_height) = (missing.count_heights(), self.get_group_height());
         let sample = GapSample { taken_at: context.now, missing_block_count, group_height };
         self.gap_priority.update_priority(is_expiring.then_some(sample));

@@ -6,7 +6,6 @@ use super::CatchUp;
 use crate::{
     CatchUpBlocker, CatchUpContext, CatchUpFrame, CatchUpStatus, Inventory, MAX_HEADERS_PER_RESPONSE,
     MAX_STATED_RANGES, ServiceOutput, SnapshotUse, service::evaluate_group_space,
-    tuning::plan::MAX_LIVE_LAG_BLOCKS,
 };
 
 fn limit_ranges(mut ranges: HeightRanges) -> HeightRanges {
@@ -47,31 +46,6 @@ impl CatchUp {
         service_height.into_iter().chain(pinned_height).fold(height, u64::min)
     }
 
-    /// Returns the lowest missing height that `min_count` pruning peers may supply.
-    pub(super) fn find_expiring_height(&self, min_count: usize) -> Option<u64> {
-        let holders = self.peers.select_peers(|inventory| inventory.has_retention);
-        let suppliers = holders.iter().filter(|&peer| !self.reconciler.has_exhausted(peer, &self.peers));
-        let claimed = self.peers.find_claimed_heights(suppliers.collect(), min_count);
-        self.reconciler.get_missing_ranges().compute_intersection(&claimed).get_first_height()
-    }
-
-    /// Returns the lowest height that an archive lacks, of those whose blocks or results the pruning peers may supply.
-    fn find_first_needed_height(&self) -> Option<u64> {
-        let holders = self.peers.select_peers(|inventory| inventory.has_retention);
-        let stored = self
-            .reconciler
-            .get_stored_history()
-            .filter(|_| !self.driver.has_retention && !holders.is_empty())?;
-        if self.promotion.awaits_results() {
-            return Some(1);
-        }
-        let gap_height = self.find_expiring_height(1);
-        let is_behind = stored.final_height + MAX_LIVE_LAG_BLOCKS < self.get_group_height();
-        // Each change of the value sends the inventory again.
-        let height = gap_height.or(is_behind.then_some(stored.final_height))?;
-        Some(height - height % MAX_HEADERS_PER_RESPONSE)
-    }
-
     fn update_inventory(&mut self, context: &CatchUpContext) {
         let (newest, is_space_low) = (context.position.epochs.get_newest(), self.driver.is_space_low);
         let own_claim = (self.replica, (is_space_low, self.inventory_sender.get_inventory().space_report));
@@ -80,13 +54,21 @@ impl CatchUp {
         let restored_height = self.downloader.get_snapshot().map(|id| id.height).or(self.restored_height);
         let snapshot_use = (restored_height.map(|height| SnapshotUse::Restore { height }))
             .or(self.certifier.get_written_height().map(|height| SnapshotUse::Write { height }));
+        let first_needed_height = self.reconciler.find_first_needed_height(
+            &self.peers,
+            self.get_group_height(),
+            self.promotion.awaits_results().then_some(1),
+        );
         let inventory = Inventory {
             held_ranges: limit_ranges(self.reconciler.get_readable_ranges()),
             damaged_ranges: limit_ranges(self.reconciler.get_damaged_ranges()),
             unconfirmed_ranges: limit_ranges(self.reconciler.get_unconfirmed_ranges()),
             has_failed_read: self.driver.has_failed_read,
             has_retention: self.driver.has_retention,
-            first_needed_height: self.find_first_needed_height(),
+            // Each change of the value sends the inventory again.
+            first_needed_height: first_needed_height
+                .filter(|_| !self.driver.has_retention)
+                .map(|height| height - height % MAX_HEADERS_PER_RESPONSE),
             snapshot_use,
             snapshot_policy: self.schedule.policy,
             is_space_low,

@@ -24,7 +24,11 @@ impl CatchUp {
             history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
         needs.extend(self.epochs.collect_need(context, &self.peers, self.replay.get_behind_since()));
         let is_paused = self.is_backfill_paused(context);
-        needs.extend_from_slice(self.reconciler.collect_needs(context, &self.peers, is_paused));
+        needs.extend_from_slice(self.reconciler.collect_needs(
+            (context.now, context.position.epochs),
+            (&self.peers, linked & (context.peers | context.former_members)),
+            is_paused,
+        ));
         needs.extend(self.results.collect_needs());
         needs.extend(self.gap_pinner.collect_needs());
         if !self.artifacts.is_unused() {
@@ -57,7 +61,9 @@ impl CatchUp {
                         .unwrap_or_else(|| history.handle_response(position, peer, request, body))
                 })
             }
-            CatchUpRequest::Blocks(request) => self.reconciler.handle_response(context, peer, request, &body),
+            CatchUpRequest::Blocks(request) => {
+                self.reconciler.handle_response((now, position.epochs), peer, request, &body)
+            }
             CatchUpRequest::Results(request) if self.results.complete_need(peer, request) => {
                 self.push_outputs([ServiceOutput::ResultResponse { peer, request, body }]);
                 Outcome::Delivered

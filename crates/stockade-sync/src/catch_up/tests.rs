@@ -6,9 +6,9 @@ use stockade_types::{Digest, HistoryRequest, encode, testing::TestGroup};
 
 use super::*;
 use crate::{
-    CatchUpBlocker, CatchUpFrame, CatchUpRequest, HistoryPosition, Inventory, SNAPSHOT_FORMAT_VERSION,
-    ServiceInput, SnapshotManifest, SnapshotOffer, SnapshotSettings, SnapshotUse, StorageInput,
-    StoredHistory, compute_chunk_digest,
+    CatchUpBlocker, CatchUpFrame, CatchUpRequest, FollowerNeeds, HistoryPosition, Inventory,
+    SNAPSHOT_FORMAT_VERSION, ServiceInput, SnapshotManifest, SnapshotOffer, SnapshotSettings, SnapshotUse,
+    StorageInput, StoredHistory, compute_chunk_digest,
 };
 
 const STEP_DURATION: Duration = Duration::from_millis(100);
@@ -397,6 +397,85 @@ fn states_the_snapshot_from_its_download_until_the_replica_is_live() {
         fixture.height = height;
         fixture.run_steps(1);
         assert_eq!(fixture.get_snapshot_use(), Some(expected));
+    }
+}
+
+impl Fixture {
+    /// Stores a snapshot at each of `heights`, which the three peers offer too.
+    fn store_snapshots(&mut self, heights: &[u64]) {
+        heights
+            .iter()
+            .for_each(|&height| self.send_input(StorageInput::from_new_snapshot(&create_manifest(height))));
+        (1..4).for_each(|index| self.send_inventory(index, create_ranges(1, &[]), heights));
+        self.run_steps(1);
+    }
+
+    /// Returns whether the snapshot at height 100 is still held after `second_count`, in which followers state `needs`.
+    fn keeps_first_snapshot(&mut self, needs: &FollowerNeeds, second_count: usize) -> bool {
+        for _ in 0..second_count {
+            self.send_input(StorageInput::FollowerNeeds(needs.clone()));
+            self.run_steps(10);
+        }
+        self.catch_up.certifier.has_snapshot_at(100)
+    }
+
+    fn with_pin_of_follower(needs: &FollowerNeeds) -> Self {
+        let mut fixture = Self::new(GROUP_HEIGHT, &[1; 3], &[]);
+        fixture.store_snapshots(&[100, 200]);
+        fixture.keeps_first_snapshot(needs, 1);
+        fixture.store_snapshots(&[300, 400]);
+        fixture
+    }
+}
+
+fn create_follower_needs(first_needed_height: Option<u64>, snapshot_heights: &[u64]) -> FollowerNeeds {
+    FollowerNeeds {
+        other_needed_height: first_needed_height,
+        snapshot_heights: snapshot_heights.iter().copied().collect(),
+        ..Default::default()
+    }
+}
+
+#[test]
+fn follower_pins_a_snapshot_while_it_states_it_and_for_a_bounded_time() {
+    let needs = create_follower_needs(None, &[100]);
+    for (later_heights, kept_s, deleted_s) in [(&[100][..], 55, 10), (&[100, 400], 55, 10), (&[], 10, 10)] {
+        let (mut fixture, later_needs) =
+            (Fixture::with_pin_of_follower(&needs), create_follower_needs(None, later_heights));
+        assert!(fixture.keeps_first_snapshot(&later_needs, kept_s), "later_heights={later_heights:?}");
+        assert_eq!(fixture.catch_up.prunable_height, 101);
+        assert!(!fixture.keeps_first_snapshot(&later_needs, deleted_s), "later_heights={later_heights:?}");
+    }
+}
+
+#[test]
+fn snapshot_pin_outlasts_the_lack_of_space_that_a_history_pin_has_caused() {
+    for (first_needed_height, shortage_s, is_kept) in
+        [(Some(1), 2, true), (Some(1), 6, false), (None, 1, false)]
+    {
+        let needs = create_follower_needs(first_needed_height, &[100]);
+        let mut fixture = Fixture::with_pin_of_follower(&needs);
+        fixture.send_input(StorageInput::SpareSpace(false));
+        fixture.keeps_first_snapshot(&needs, shortage_s);
+        assert!(fixture.catch_up.prunable_height >= 101, "the history pin lasts");
+        fixture.send_input(StorageInput::SpareSpace(true));
+        assert_eq!(fixture.keeps_first_snapshot(&needs, 1), is_kept, "shortage_s={shortage_s}");
+    }
+}
+
+#[test]
+fn start_keeps_a_replaced_snapshot_until_its_user_can_have_stated_it() {
+    for (stated_heights, is_kept) in [(&[100][..], true), (&[], false)] {
+        let mut fixture =
+            Fixture { catch_up: CatchUp::new(to_id(0)), ..Fixture::new(GROUP_HEIGHT, &[], &[]) };
+        for height in [100, 200, 300] {
+            fixture.send_input(StorageInput::from_new_snapshot(&create_manifest(height)));
+        }
+        fixture.send_input(create_history(GROUP_HEIGHT, 0, false));
+        (1..4).for_each(|index| fixture.catch_up.reset_link(fixture.now, to_id(index), true));
+        fixture.store_snapshots(&[100, 200, 300]);
+        assert!(fixture.keeps_first_snapshot(&FollowerNeeds::default(), 10));
+        assert_eq!(fixture.keeps_first_snapshot(&create_follower_needs(None, stated_heights), 10), is_kept);
     }
 }
 

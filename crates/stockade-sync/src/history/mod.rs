@@ -37,14 +37,14 @@ use stockade_types::{
     Batch, BlockHeader, BlockProof, Certificate, FinalBlock, HistoryRequest, ReplicaId, is_bug_planted,
 };
 
-pub(crate) use self::reconciler::Reconciler;
+pub(crate) use self::reconciler::{Links, Reconciler};
 use self::{
     chunks::ChunkWindow, claims::HeightClaims, encoding::DAMAGED_ENTRY_BODY, headers::HeaderWindow,
     record_job::RecordJob,
 };
 pub use self::{
     encoding::MAX_HEADERS_PER_RESPONSE,
-    reconciler::{BlockContent, BlockRequest, DiskQuery, DiskReport, LaneCheck, Purpose},
+    reconciler::{BlockContent, BlockRequest, DiskQuery, DiskReport, Purpose},
     serving::build_history_response,
     stored::StoredHistory,
 };

@@ -120,6 +120,11 @@ impl Certifier {
         self.held.keys().any(|id| id.height == height)
     }
 
+    /// Returns the height of the oldest snapshot if two later ones may replace it.
+    pub fn find_surplus_height(&self) -> Option<u64> {
+        self.held.keys().next().filter(|_| self.held.len() > 2).map(|id| id.height)
+    }
+
     pub fn has_snapshot_from(&self, min_height: u64) -> bool {
         self.held.keys().any(|id| id.height >= min_height)
     }

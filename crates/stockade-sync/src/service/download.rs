@@ -16,7 +16,7 @@ use super::{
 use crate::tuning::download::{BLOCKING_CHUNKS, WINDOW_CHUNKS};
 
 #[derive(Debug)]
-pub(crate) struct Download {
+pub struct Download {
     pub id: SnapshotId,
     pub manifest: Option<Arc<SnapshotManifest>>,
     /// `None` until the driver has examined the chunks on disk, and after the last chunk.

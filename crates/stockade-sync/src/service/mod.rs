@@ -34,7 +34,6 @@ pub(crate) use self::{
     artifacts::ArtifactPool,
     certifier::Certifier,
     divergence::DivergenceMonitor,
-    download::Download,
     downloader::Downloader,
     group_space::evaluate_group_space,
     results::{MAX_SENT_SIGNATURES, ResultExchange},
@@ -43,6 +42,7 @@ pub(crate) use self::{
 pub use self::{
     certifier::SnapshotCertification,
     divergence::StateSample,
+    download::Download,
     group_runtime::GroupRuntime,
     group_space::GroupSpace,
     kinds::{
@@ -54,7 +54,7 @@ pub use self::{
         MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION,
         SnapshotId, SnapshotManifest, compute_chunk_digest,
     },
-    results::ResultGroup,
+    results::{ResultGroup, create_result_need},
 };
 
 /// The input from which the replica's part of the snapshot at `height` is written.

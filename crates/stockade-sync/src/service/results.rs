@@ -32,6 +32,15 @@ pub struct ResultGroup {
     pub has_quorum_claims: bool,
 }
 
+/// Returns the fetcher's need for an element of [`crate::ServiceInput::ResultNeeds`].
+pub fn create_result_need((request, holders): (ResultRequest, MemberSet)) -> (CatchUpRequest, FetchSpec) {
+    let has_results = matches!(request, ResultRequest::Results { .. });
+    let expected_bytes = if has_results { RESULT_RESPONSE_BYTES } else { SIGNATURE_RESPONSE_BYTES };
+    let spec =
+        FetchSpec { holders, fallback: MemberSet::EMPTY, urgency: Urgency::Background, expected_bytes };
+    (CatchUpRequest::Results(request), spec)
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct ResultExchange {
     pub own_indexes: HeightRanges,
@@ -64,17 +73,7 @@ impl ResultExchange {
     }
 
     pub fn collect_needs(&self) -> impl Iterator<Item = (CatchUpRequest, FetchSpec)> {
-        self.needs.iter().map(|&(request, holders)| {
-            let has_results = matches!(request, ResultRequest::Results { .. });
-            let expected_bytes = if has_results { RESULT_RESPONSE_BYTES } else { SIGNATURE_RESPONSE_BYTES };
-            let spec = FetchSpec {
-                holders,
-                fallback: MemberSet::EMPTY,
-                urgency: Urgency::Background,
-                expected_bytes,
-            };
-            (CatchUpRequest::Results(request), spec)
-        })
+        self.needs.iter().copied().map(create_result_need)
     }
 
     /// Ends the need for `request`, and returns whether `peer` could satisfy one. The driver thus gets one response for

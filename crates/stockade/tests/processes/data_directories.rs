@@ -87,7 +87,7 @@ fn file_copy_without_a_quorum_of_other_members_votes_only_after_its_adoption() {
     assert_eq!(check_group(&group), 1);
 }
 
-fn read_log(group: &Group, replica: usize) -> String {
+pub fn read_log(group: &Group, replica: usize) -> String {
     fs::read_to_string(group.get_path().join(format!("replica-{replica}.log"))).unwrap()
 }
 

@@ -1,17 +1,30 @@
 //! Followers whose next block the members have pruned.
 
-use std::{fs, ops::RangeInclusive, time::Duration};
+use std::{
+    fs,
+    io::{self, Read},
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
-use stockade_client::{Client, ClientConfig};
+use stockade_client::{Client, ClientConfig, proto::InventoryRequest};
+use stockade_node::{
+    Application, FollowerConfig, FollowerSettings, ServiceBlock, ServiceError, ServiceHandle, run_follower,
+};
+use stockade_types::{LaneTip, ReplicaId};
 
 use crate::{
     backup_ranges::{save_expiring_message, wait_until_served},
     disaster::delete_data,
     followers::{FOLLOWER, SECOND_FOLLOWER},
     harness::*,
-    hostile_upstream::{Falsification, MOCK, extend_lane_range, start_mock},
+    hostile_upstream::{Falsification, MOCK, start_mock},
     retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_expiring_message, post_large_message},
     retired_keys::replace_key,
 };
@@ -79,7 +92,7 @@ fn follower_has_or_obtains_a_proof_of_the_blocks_below_a_gap() {
 }
 
 #[test]
-fn follower_fills_a_gap_upward_and_around_heights_that_its_source_refuses() {
+fn follower_fills_a_gap_around_heights_that_its_source_refuses() {
     let (mut group, _) = start_group_with_follower();
     append_and_prune_blocks(&group, 300);
     create_follower_with_gap(&mut group);
@@ -89,8 +102,82 @@ fn follower_fills_a_gap_upward_and_around_heights_that_its_source_refuses() {
     wait_until("only the refused heights are missing", || {
         group.get_follower_status(SECOND_FOLLOWER)["missing_ranges"] == json!([[280, 289]])
     });
-    let first_heights = mock.first_heights.lock().unwrap().clone();
-    assert_eq!(first_heights.iter().find(|&&height| height < 300), Some(&1), "{first_heights:?}");
+}
+
+#[test]
+fn member_keeps_the_snapshot_that_a_follower_states() {
+    let (group, _) = start_group_with_follower();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::new(group.read_epochs(), ClientConfig::default()) });
+    let list_heights = |replica| -> Vec<u64> {
+        serde_json::from_value(group.get(replica, "/v1/status").1["snapshot_heights"].take())
+            .unwrap_or_default()
+    };
+    let mut snapshot_height = None;
+    wait_until("only member 0 has the stated snapshot", || {
+        post_expiring_message(&group, b"filler");
+        let heights = list_heights(0);
+        snapshot_height =
+            snapshot_height.filter(|height| heights.contains(height)).or(heights.last().copied());
+        let request = InventoryRequest { snapshot_height, ..Default::default() };
+        runtime.block_on(client.get_inventory(ReplicaId::from_index(0), request)).unwrap();
+        snapshot_height.is_some_and(|height| {
+            list_heights(1).first() > Some(&(height + 100)) && list_heights(0).contains(&height)
+        })
+    });
+}
+
+/// It has only the height of its last block.
+#[derive(Default)]
+struct HeightService(AtomicU64);
+
+impl Application for HeightService {
+    fn get_applied_height(&self) -> Result<u64, ServiceError> {
+        Ok(self.0.load(Ordering::Relaxed))
+    }
+
+    fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+        self.0.store(block.height, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn create_snapshot(&self, _: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
+        Ok(Box::new(io::empty()))
+    }
+
+    fn restore_snapshot(&self, height: u64, _: u64, _: &mut dyn Read) -> Result<(), ServiceError> {
+        self.0.store(height, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+/// The members have no service, and only an upstream has the first blocks.
+#[test]
+fn pruning_follower_gains_a_service_beside_a_snapshot_without_its_state() {
+    let (mut group, _) = start_group_with_follower();
+    append_and_prune_blocks(&group, 16);
+    let (settings, path) = ("[snapshots]\nretention_s = 0", group.get_path().to_owned());
+    fs::write(path.join("settings.toml"), settings).unwrap();
+    group.start_follower(SECOND_FOLLOWER, "--config settings.toml");
+    let reply = group.save_message(0, &create_request(b"after the snapshot"));
+    wait_until_served(&group, SECOND_FOLLOWER, &reply);
+    assert!(group.stop_replica(SECOND_FOLLOWER, Signal::SIGTERM));
+    let config = FollowerConfig {
+        group_file: path.join("group.toml"),
+        data_directory: path.join(format!("replica-{SECOND_FOLLOWER}/data")),
+        api_listen_address: group.get_address(SECOND_FOLLOWER).parse().unwrap(),
+        upstreams: vec![group.get_address(FOLLOWER)],
+        upstream_tls: None,
+        settings: FollowerSettings::from_toml(settings).unwrap(),
+    };
+    let (service, handle) = (Arc::<HeightService>::default(), ServiceHandle::default());
+    let embedded = Some((service.clone() as Arc<dyn Application>, handle.clone()));
+    let thread = std::thread::spawn(move || run_follower(&config, embedded));
+    wait_until("the service has replayed the log", || {
+        service.get_applied_height().ok() >= reply["height"].as_u64()
+    });
+    handle.stop_node();
+    thread.join().unwrap().unwrap();
 }
 
 fn count_batches(group: &Group, follower: usize, heights: RangeInclusive<u64>) -> Vec<usize> {
@@ -110,7 +197,17 @@ fn follower_fills_a_gap_without_the_batches_that_a_source_repeats() {
     let (mut group, _) = start_group_with_follower();
     append_and_prune_blocks(&group, 40);
     create_follower_with_gap(&mut group);
-    let (mock, _runtime) = start_mock(&group, FOLLOWER, extend_lane_range);
+    let (mock, _runtime) = start_mock(&group, FOLLOWER, KEEP_ITEMS);
+    // Adds the parent of the first batch. That changes no message, and no digest of the header.
+    *mock.record_falsification.lock().unwrap() = |record, batches, parent_batches| {
+        let Some(&first) = record.batches.first() else { return };
+        let is_parent = |tip: LaneTip| (tip.lane, tip.sequence + 1) == (first.lane, first.sequence);
+        if let Some(parent) = parent_batches.iter().find(|batch| is_parent(batch.to_tip())) {
+            record.batches.insert(0, parent.to_tip());
+            batches.insert(0, parent.encoding.clone());
+            record.messages.iter_mut().for_each(|message| message.batch_index += 1);
+        }
+    };
     let options = [MOCK, FOLLOWER].map(|id| format!("--upstream {}", group.get_address(id)));
     group.start_follower(SECOND_FOLLOWER, &options.join(" "));
     wait_until("the gap is filled", || fetch_status_number(&group, SECOND_FOLLOWER, "first_height") == 1);

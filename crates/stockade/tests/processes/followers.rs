@@ -11,13 +11,14 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use stockade_client::{Client, ClientConfig, Lookup};
 use stockade_test_support::wait_for_value;
-use stockade_types::{Digest, READ_LEASE_DURATION};
+use stockade_types::{Digest, READ_LEASE_DURATION, ReplicaId};
 
 use crate::{
     backup_ranges::{
         ARCHIVE, save_expiring_message, start_group_with_archive_and_options, wait_until_pruned,
         wait_until_served, wait_until_synced,
     },
+    data_directories::read_log,
     disaster::{PLAN_OPTIONS, back_up_replica, check_receipt, complete_recovery, delete_data, stop_all},
     harness::*,
     recovery::damage_pattern,
@@ -433,6 +434,60 @@ fn follower_with_retention_prunes_and_restarts() {
     let reply = group.save_message(ARCHIVE, &create_request(b"after the restart"));
     wait_until_served(&group, FOLLOWER, &reply);
     assert!(fetch_status_number(&group, FOLLOWER, "first_index") > 0, "it has fetched expired blocks");
+}
+
+#[test]
+fn follower_with_retention_repairs_the_replay_range_of_its_only_checkpoint() {
+    let mut group = Group::start("--parameter block_interval_ms=5 --parameter max_lifetime_ms=600000");
+    fs::write(
+        group.get_path().join("settings.toml"),
+        "[snapshots]\nretention_s = 0\nsegment_bytes = 1048576",
+    )
+    .unwrap();
+    group.start_follower(FOLLOWER, "--config settings.toml");
+    (0..30).for_each(|_| wait_until("a message is saved", || post_expiring_message(&group, &[0; 100_000])));
+    // It outlives the test, so each checkpoint replays its block.
+    let mut request = create_request(b"unexpired");
+    request["expires_at_ms"] = (UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 500_000).into();
+    let reply = group.save_message(0, &request);
+    while fetch_status_number(&group, 0, "height") < reply["height"].as_u64().unwrap().next_multiple_of(512) {
+        post_expiring_message(&group, b"filler");
+    }
+    wait_until("the follower has pruned", || {
+        post_expiring_message(&group, b"filler");
+        fetch_status_number(&group, FOLLOWER, "first_index") > 0
+    });
+    assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
+    let message_id: Digest = reply["message_id"].as_str().unwrap().parse().unwrap();
+    assert!(damage_pattern(&group, FOLLOWER, &message_id.0) > 0);
+    group.launch_follower(FOLLOWER, "--config settings.toml");
+    wait_until("the follower has restarted from its checkpoint", || {
+        read_log(&group, FOLLOWER).contains("is usable again")
+    });
+    wait_until_served(&group, FOLLOWER, &group.save_message(0, &create_request(b"after the repair")));
+    assert!(
+        group.get(FOLLOWER, "/v1/status").1["held_ranges"][0][0].as_u64() > Some(1),
+        "it has copied pruned blocks"
+    );
+}
+
+#[test]
+fn block_stream_continues_after_a_proof_that_the_client_has_extended() {
+    let group = Group::start("--parameter block_interval_ms=10");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, source) =
+            (Client::new(group.read_epochs(), ClientConfig::default()), ReplicaId::from_index(0));
+        let first_height = fetch_status_number(&group, 0, "height") + 1;
+        // It gets a proof with each new block, whereas a later stream gets one for many.
+        let mut stream = client.subscribe_blocks(source, first_height..=u64::MAX).await.unwrap();
+        (0..20).for_each(|_| drop(group.save_message(0, &create_request(b"next"))));
+        for height in first_height..first_height + 10 {
+            client.subscribe_blocks(source, height..=u64::MAX).await.unwrap().receive_block().await.unwrap();
+        }
+        for height in first_height..first_height + 20 {
+            assert_eq!(stream.receive_block().await.unwrap().record.header.height, height);
+        }
+    });
 }
 
 /// The long block interval keeps the log below the first periodic checkpoint.

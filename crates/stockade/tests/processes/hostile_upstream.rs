@@ -6,6 +6,7 @@
 )]
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::{
         Arc, Mutex,
@@ -18,12 +19,15 @@ use borsh::BorshDeserialize;
 use futures_util::{StreamExt, stream::BoxStream};
 use nix::sys::signal::Signal;
 use serde_json::Value;
-use stockade_client::proto::{
-    self, BlockItem,
-    replication_client::ReplicationClient,
-    replication_server::{Replication, ReplicationServer},
+use stockade_client::{
+    Client, ClientConfig,
+    proto::{
+        self, BlockItem,
+        replication_client::ReplicationClient,
+        replication_server::{Replication, ReplicationServer},
+    },
 };
-use stockade_node::read_key_file;
+use stockade_node::{Bytes, read_key_file};
 use stockade_test_support::wait_for_value;
 use stockade_types::*;
 use tonic::{Request, Response, Status, transport::Server};
@@ -42,11 +46,30 @@ pub const MOCK: usize = 10;
 /// Edits the items of one page, and returns how long to delay it.
 pub type Falsification = fn(&mut Vec<BlockItem>) -> Duration;
 
+/// Edits a record and its batches below the follower's head. The last argument has the batches of the preceding block.
+pub type RecordFalsification = fn(&mut FinalBlock, &mut Vec<Bytes>, &[Arc<Batch>]);
+
+/// The records and batches by height.
+struct MockHistory(BTreeMap<u64, (Arc<FinalBlock>, Vec<Bytes>)>);
+
+impl HistoryReader for MockHistory {
+    fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
+        Some(self.0.get(&height)?.0.clone())
+    }
+
+    fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
+        Some(self.0.get(&height)?.1.get(batch_indexes)?.to_vec())
+    }
+}
+
 #[derive(Clone)]
 pub struct MockUpstream {
     member_address: String,
+    /// Its only follower is the relayed process.
+    client: Client,
+    pub record_falsification: Arc<Mutex<RecordFalsification>>,
     pub falsification: Arc<Mutex<Falsification>>,
-    /// A stream fails at the first header in this range.
+    /// A stream fails at the first header in this range, and no other call returns these blocks.
     pub refused_heights: Arc<Mutex<Range<u64>>>,
     /// Of each request for blocks below the follower's head.
     pub first_heights: Arc<Mutex<Vec<u64>>>,
@@ -96,6 +119,34 @@ impl Replication for MockUpstream {
         Ok(Response::new(pages.then(falsify_page).flat_map(futures_util::stream::iter).boxed()))
     }
 
+    async fn get_history_part(
+        &self,
+        request: Request<proto::HistoryPartRequest>,
+    ) -> Result<Response<proto::ReplicationResponse>, Status> {
+        let request: stockade_replica::BlockRequest = borsh::from_slice(&request.get_ref().request).unwrap();
+        self.first_heights.lock().unwrap().push(request.first_height);
+        let (falsify, refused_heights) =
+            (*self.record_falsification.lock().unwrap(), self.refused_heights.lock().unwrap().clone());
+        let (source, heights) =
+            (self.client.list_followers()[0], (request.first_height - 1).max(1)..=request.last_height);
+        let to_status =
+            |failure: stockade_client::ReplicaFailure| Status::unavailable(failure.detail.to_string());
+        let mut stream = self.client.subscribe_blocks(source, heights.clone()).await.map_err(to_status)?;
+        let (mut blocks, mut parent_batches) = (BTreeMap::new(), Vec::new());
+        for height in heights {
+            let mut block = stream.receive_block().await.map_err(to_status)?;
+            let mut encodings = block.batches.iter().map(|batch| batch.encoding.clone()).collect();
+            falsify(&mut block.record, &mut encodings, &parent_batches);
+            blocks.extend(
+                (!refused_heights.contains(&height)).then(|| (height, (Arc::new(block.record), encodings))),
+            );
+            parent_batches = block.batches;
+        }
+        Ok(Response::new(proto::ReplicationResponse {
+            body: request.read_response(&MockHistory(blocks)).into(),
+        }))
+    }
+
     async fn get_inventory(
         &self,
         _: Request<proto::InventoryRequest>,
@@ -106,6 +157,8 @@ impl Replication for MockUpstream {
             result_indexes: all.clone().into(),
             stored_result_indexes: all.into(),
             resultless_indexes: encode(&HeightRanges::default()).into(),
+            damaged_heights: encode(&HeightRanges::default()).into(),
+            unconfirmed_heights: encode(&HeightRanges::default()).into(),
             keeps_all_results: false,
             snapshot_offers: vec![255; 40].into(),
         };
@@ -153,7 +206,12 @@ pub fn start_mock(
     source: usize,
     falsification: Falsification,
 ) -> (MockUpstream, tokio::runtime::Runtime) {
+    let (runtime, address) =
+        (tokio::runtime::Runtime::new().unwrap(), group.get_address(MOCK).parse().unwrap());
+    let config = ClientConfig { followers: vec![group.get_address(source)], ..Default::default() };
     let mock = MockUpstream {
+        client: runtime.block_on(async { Client::new(group.read_epochs(), config) }),
+        record_falsification: Arc::new(Mutex::new(|_, _, _| ())),
         member_address: format!("http://{}", group.get_address(source)),
         falsification: Arc::new(Mutex::new(falsification)),
         page_count: Arc::default(),
@@ -162,8 +220,6 @@ pub fn start_mock(
         result_responses: Arc::default(),
         certificate_request_count: Arc::default(),
     };
-    let (runtime, address) =
-        (tokio::runtime::Runtime::new().unwrap(), group.get_address(MOCK).parse().unwrap());
     let listener = runtime.block_on(async { tonic::transport::server::TcpIncoming::bind(address).unwrap() });
     runtime.spawn(Server::builder().serve_with_incoming(ReplicationServer::new(mock.clone()), listener));
     (mock, runtime)
@@ -222,7 +278,7 @@ fn skip_first_block(items: &mut Vec<BlockItem>) -> Duration {
 }
 
 /// Adds the parent of a lane's oldest batch to its block. That changes no message, and no digest of the header.
-pub fn extend_lane_range(items: &mut Vec<BlockItem>) -> Duration {
+fn extend_lane_range(items: &mut Vec<BlockItem>) -> Duration {
     let decode_header = |item: &BlockItem| match item {
         BlockItem::Batch { encoding, .. } => Batch::decode_header(encoding).ok(),
         _ => None,
@@ -284,8 +340,18 @@ fn follower_repairs_a_damaged_block_with_nothing_that_its_upstream_has_falsified
     group.save_message(0, &create_request(payload));
     let last = group.save_message(0, &create_request(b"a later payload"));
     let expected = group.read_common_log(2);
-    for falsification in [change_payloads as Falsification, omit_messages, change_timestamps] {
+    let falsifications: [(Falsification, RecordFalsification); 3] = [
+        (change_payloads, |_, batches, _| {
+            batches
+                .iter_mut()
+                .for_each(|encoding| *encoding = [&encoding[..encoding.len() - 1], b"!"].concat().into())
+        }),
+        (omit_messages, |record, _, _| record.messages.clear()),
+        (change_timestamps, |record, _, _| record.header.timestamp_ms += 1),
+    ];
+    for (falsification, record_falsification) in falsifications {
         *mock.falsification.lock().unwrap() = falsification;
+        *mock.record_falsification.lock().unwrap() = record_falsification;
         group.start_follower(FOLLOWER, "");
         wait_until_synced(&group, FOLLOWER, &last);
         assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
@@ -433,7 +499,7 @@ fn inventory_has_the_empty_resultless_indexes_that_a_follower_of_0b23896e_decode
             let address = format!("http://{}", group.get_address(source));
             let channel = tonic::transport::Endpoint::from_shared(address).unwrap().connect_lazy();
             let mut client = ReplicationClient::new(channel);
-            client.get_inventory(proto::InventoryRequest {}).await.unwrap().into_inner()
+            client.get_inventory(proto::InventoryRequest::default()).await.unwrap().into_inner()
         });
         assert_eq!(
             HeightRanges::try_from_slice(&inventory.resultless_indexes).unwrap(),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stockade_client::Inventory;
 use stockade_proto::{self as proto, ErrorCode, replication_server::Replication};
+use stockade_replica::BlockRequest;
 use stockade_results::serve_request_without_service;
 use stockade_types::{Digest, HeightRanges, encode};
 use tonic::{Request, Response, Status};
@@ -52,16 +53,21 @@ async fn start_page(
     Ok((page, *lock(&end)))
 }
 
+fn encode_superset(mut ranges: HeightRanges) -> Bytes {
+    ranges.merge_smallest_gaps(Inventory::MAX_RANGES);
+    encode(&ranges).into()
+}
+
 impl ReplicationService {
     /// The caller verifies the answer, so it needs no read lease. `read` returns `None` if `subject` is not stored.
     async fn read_part(
         &self,
         caller: &Caller,
         subject: &'static str,
-        read: impl FnOnce() -> Option<Vec<u8>> + Clone + Send + 'static,
+        read: impl FnOnce(&History) -> Option<Vec<u8>> + Clone + Send + 'static,
     ) -> GrpcResult<proto::ReplicationResponse> {
-        let read = move |_: &History, _| {
-            read().ok_or_else(|| {
+        let read = move |history: &History, _| {
+            read(history).ok_or_else(|| {
                 ApiError::new(ErrorCode::NotFound, format!("the replica does not have {subject}"))
             })
         };
@@ -104,25 +110,31 @@ impl Replication for ReplicationService {
         &self,
         request: Request<proto::InventoryRequest>,
     ) -> GrpcResult<proto::InventoryResponse> {
-        let (caller, node_status) = (split_request(request).0, self.0.progress.get_node_status());
+        let ((caller, request), node_status) = (split_request(request), self.0.progress.get_node_status());
+        let snapshot_height =
+            request.snapshot_height.filter(|height| node_status.service.snapshot_heights.contains(height));
+        lock(&node_status.service.follower_needs).add_statement(
+            request.caller_id,
+            request.first_needed_height,
+            snapshot_height,
+        );
         let keeps_all_results = self.0.status.settings.retention_s.is_none();
         let read = move |History { reader, .. }: &History, _| {
             let service = &node_status.service;
-            let mut result_indexes = service
+            let result_indexes = service
                 .held_results
                 .as_ref()
                 .map(|results| results.list_claimed_indexes())
                 .unwrap_or_default();
-            result_indexes.merge_smallest_gaps(Inventory::MAX_RANGES);
             let stored_indexes = (service.held_results.iter())
                 .flat_map(|results| results.index_ranges.iter_ranges().rev().take(Inventory::MAX_RANGES));
             let offers = service.snapshot_store.as_ref().map(|store| store.read_offers());
-            let mut intact_heights =
-                reader.get_held_ranges().compute_difference(&reader.get_damaged_ranges());
-            intact_heights.merge_smallest_gaps(Inventory::MAX_RANGES);
+            let (held_heights, damaged_heights) = (reader.get_held_ranges(), reader.get_damaged_ranges());
             Ok(proto::InventoryResponse {
-                intact_heights: encode(&intact_heights).into(),
-                result_indexes: encode(&result_indexes).into(),
+                intact_heights: encode_superset(held_heights.compute_difference(&damaged_heights)),
+                damaged_heights: encode_superset(damaged_heights),
+                unconfirmed_heights: encode_superset(reader.get_unconfirmed_ranges()),
+                result_indexes: encode_superset(result_indexes),
                 stored_result_indexes: encode(&HeightRanges::from_iter(stored_indexes)).into(),
                 resultless_indexes: encode(&HeightRanges::default()).into(),
                 keeps_all_results,
@@ -130,6 +142,17 @@ impl Replication for ReplicationService {
             })
         };
         Ok(Response::new(self.0.reads.read_large(&caller.client, ReadMode::Stale, read).await?))
+    }
+
+    async fn get_history_part(
+        &self,
+        request: Request<proto::HistoryPartRequest>,
+    ) -> GrpcResult<proto::ReplicationResponse> {
+        let (caller, proto::HistoryPartRequest { request }) = split_request(request);
+        let request: BlockRequest = borsh::from_slice(&request)
+            .map_err(|error| ApiError::invalid(format!("request is not a Borsh BlockRequest: {error}")))?;
+        self.read_part(&caller, "these blocks", move |history| Some(request.read_response(&history.reader)))
+            .await
     }
 
     async fn get_snapshot_part(
@@ -142,7 +165,7 @@ impl Replication for ReplicationService {
             .map(Digest)
             .map_err(|_| ApiError::invalid(format!("digest has {} bytes, but must have 32", digest.len())))?;
         let store = self.0.progress.get_node_status().service.snapshot_store.clone();
-        self.read_part(&caller, "this part of a snapshot", move || store?.read_part(digest, chunk_index))
+        self.read_part(&caller, "this part of a snapshot", move |_| store?.read_part(digest, chunk_index))
             .await
     }
 
@@ -154,7 +177,7 @@ impl Replication for ReplicationService {
         let request = borsh::from_slice(&request)
             .map_err(|error| ApiError::invalid(format!("request is not a Borsh ResultRequest: {error}")))?;
         let node_status = self.0.progress.get_node_status();
-        let serve_request = move || match &node_status.service.gateway {
+        let serve_request = move |_: &History| match &node_status.service.gateway {
             Some(gateway) => Some(gateway.serve_request(request)),
             // A replica that is starting has not published its service yet.
             None => {

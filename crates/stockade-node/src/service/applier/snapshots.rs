@@ -158,6 +158,12 @@ impl Applier {
                 Err(failure) => outage = failure,
             }
         }
+        // A follower gets a later snapshot only on request.
+        manifests.retain(|manifest| {
+            manifest.service_bytes.is_some()
+                || self.results.prover.get_signer().is_some()
+                || is_bug_planted("follower_waits_beside_stateless_snapshot")
+        });
         if blocked_duration >= CERTIFICATE_TIMEOUT
             && manifests.iter().all(|manifest| self.is_restorable(manifest))
         {

@@ -29,8 +29,8 @@ use stockade_storage::Reader;
 use stockade_types::Digest;
 
 pub(super) use self::retention::Retention;
-pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
-use self::{schedule::SnapshotSchedule, service_reader::ServiceReader, store::PartialSnapshot};
+pub(crate) use self::store::{PartialSnapshot, SNAPSHOT_DIRECTORY, SnapshotStore};
+use self::{schedule::SnapshotSchedule, service_reader::ServiceReader};
 use super::{lock, spawn_thread};
 use crate::notifier::Notifier;
 

@@ -15,7 +15,6 @@ mod claim;
 mod disk;
 mod holders;
 mod job;
-mod lane_check;
 mod outbox;
 mod pass;
 mod sweep;
@@ -24,19 +23,19 @@ mod window;
 pub(crate) mod wire;
 
 use stockade_gossip::{FetchSpec, Outcome};
-use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId};
+use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId};
 
 use self::task::Task;
 pub use self::{
     disk::{DiskQuery, DiskReport},
-    lane_check::LaneCheck,
     wire::{BlockContent, BlockRequest, Purpose},
 };
 use super::StoredHistory;
 #[cfg(doc)]
 use crate::tuning::reconciler::MAX_UNSTORED_BYTES;
 use crate::{
-    CatchUpContext, CatchUpEvent, CatchUpRequest, PeerInventory, tuning::reconciler::UPDATE_INTERVAL,
+    CatchUpEvent, CatchUpRequest, PeerInventory,
+    tuning::{plan::MAX_LIVE_LAG_BLOCKS, reconciler::UPDATE_INTERVAL},
 };
 use outbox::Outbox;
 
@@ -56,21 +55,28 @@ pub(crate) struct Reconciler {
     updated_at: Option<Instant>,
 }
 
-impl Default for Reconciler {
-    fn default() -> Self {
+/// Whether a response is known to come from the holder of a member's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Links {
+    Authenticated,
+    /// Equal listings then prove no summary.
+    Unauthenticated,
+}
+
+impl Reconciler {
+    pub fn new(links: Links) -> Self {
         Self {
             stored: None,
             restored_height: 0,
             service_height: None,
-            tasks: [Purpose::Repair, Purpose::Backfill, Purpose::Confirmation].map(Task::new),
+            tasks: [Purpose::Repair, Purpose::Backfill, Purpose::Confirmation]
+                .map(|purpose| Task::new(purpose, links)),
             outbox: Outbox::default(),
             needs: Vec::new(),
             updated_at: None,
         }
     }
-}
 
-impl Reconciler {
     pub fn set_stored_history(&mut self, stored: StoredHistory) {
         if stored.final_height >= self.restored_height {
             self.stored = Some(stored);
@@ -109,6 +115,10 @@ impl Reconciler {
     /// A member's successor does not attest what the member returned.
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.tasks.iter_mut().for_each(|task| task.reset_member(peer));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tasks.iter().all(Task::is_idle)
     }
 
     pub fn get_stored_history(&self) -> Option<&StoredHistory> {
@@ -161,14 +171,36 @@ impl Reconciler {
         repair.has_exhausted(peer, inventory) && backfill.has_exhausted(peer, inventory)
     }
 
-    /// While `is_paused`, the replica needs its links for newer blocks. It then only repairs, as it does while space is low.
+    /// Returns the lowest missing height that `min_count` pruning peers may supply.
+    pub fn find_expiring_height(&self, peers: &PeerInventory, min_count: usize) -> Option<u64> {
+        let holders = peers.select_peers(|inventory| inventory.has_retention);
+        let suppliers = holders.iter().filter(|&peer| !self.has_exhausted(peer, peers));
+        let claimed = peers.find_claimed_heights(suppliers.collect(), min_count);
+        self.get_missing_ranges().compute_intersection(&claimed).get_first_height()
+    }
+
+    /// Returns the height from which an archive asks the pruning peers to keep their blocks and results. It lacks
+    /// results from `result_height` on.
+    pub fn find_first_needed_height(
+        &self,
+        peers: &PeerInventory,
+        group_height: u64,
+        result_height: Option<u64>,
+    ) -> Option<u64> {
+        let holders = peers.select_peers(|inventory| inventory.has_retention);
+        let stored = self.stored.as_ref().filter(|_| !holders.is_empty())?;
+        let gap_height = self.find_expiring_height(peers, 1);
+        let is_behind = stored.final_height + MAX_LIVE_LAG_BLOCKS < group_height;
+        gap_height.or(is_behind.then_some(stored.final_height)).into_iter().chain(result_height).min()
+    }
+
+    /// Asks the `linked` peers. While `is_paused`, the replica needs its links for newer blocks. It then only repairs, as it does while space is low.
     pub fn collect_needs(
         &mut self,
-        context: &CatchUpContext,
-        peers: &PeerInventory,
+        (now, epochs): (Instant, &EpochChain),
+        (peers, linked): (&PeerInventory, MemberSet),
         is_paused: bool,
     ) -> &[(CatchUpRequest, FetchSpec)] {
-        let (now, epochs) = (context.now, context.position.epochs);
         let Some(stored) =
             self.stored.as_ref().filter(|_| self.updated_at.is_none_or(|at| now - at >= UPDATE_INTERVAL))
         else {
@@ -176,9 +208,9 @@ impl Reconciler {
         };
         self.updated_at = Some(now);
         self.needs.clear();
-        let linked = peers.get_linked_peers() & (context.peers | context.former_members);
-        let confirmable =
-            find_confirmable_heights(stored, peers, linked, epochs.get_newest().thresholds.one_honest);
+        let (members, one_honest) =
+            (linked & epochs.get_newest().members, epochs.get_newest().thresholds.one_honest);
+        let confirmable = find_confirmable_heights(stored, peers, members, one_honest);
         self.tasks[Purpose::Confirmation as usize].set_targets(confirmable);
         for (index, task) in self.tasks.iter_mut().enumerate().filter(|(_, task)| !task.is_idle()) {
             task.set_claims(linked.iter().map(|peer| (peer, peers.get_inventory(peer))));
@@ -193,25 +225,19 @@ impl Reconciler {
 
     pub fn handle_response(
         &mut self,
-        context: &CatchUpContext,
+        (now, epochs): (Instant, &EpochChain),
         peer: ReplicaId,
         request: BlockRequest,
         body: &[u8],
     ) -> Outcome {
         self.updated_at = None;
-        self.tasks[request.purpose as usize].handle_response(
-            context.now,
-            context.position.epochs,
-            peer,
-            request,
-            body,
-        )
+        self.tasks[request.purpose as usize].handle_response(now, epochs, peer, request, body)
     }
 
-    pub fn handle_report(&mut self, context: &CatchUpContext, report: DiskReport) {
+    pub fn handle_report(&mut self, epochs: &EpochChain, report: DiskReport) {
         self.updated_at = None;
         for blocks in self.outbox.handle_report(report) {
-            self.tasks[blocks.purpose as usize].handle_inspection(blocks, context.position.epochs);
+            self.tasks[blocks.purpose as usize].handle_inspection(blocks, epochs);
         }
     }
 

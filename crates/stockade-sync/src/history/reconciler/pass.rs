@@ -16,6 +16,7 @@ use stockade_gossip::{FetchSpec, Outcome, Urgency};
 use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId, is_bug_planted};
 
 use super::{
+    Links,
     claim::Claim,
     disk::{Inspection, LocalBlocks},
     holders::{Holders, Wait},
@@ -90,9 +91,9 @@ impl Pass {
         self.windows.iter_mut().for_each(|window| window.remove_listing(peer));
     }
 
-    pub fn handle_inspection(&mut self, blocks: LocalBlocks, epochs: &EpochChain) {
+    pub fn handle_inspection(&mut self, blocks: LocalBlocks, links: Links, epochs: &EpochChain) {
         self.is_inspecting = false;
-        self.windows.push_back(Window::new(blocks, epochs));
+        self.windows.push_back(Window::new(blocks, links, epochs));
     }
 
     /// Passes finished blocks to `outbox`. Returns the requests that should be in flight, or `None` at the end of the pass.

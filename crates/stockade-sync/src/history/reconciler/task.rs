@@ -10,6 +10,7 @@ use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId};
 
 use super::{
+    Links,
     claim::Claim,
     disk::LocalBlocks,
     holders::Holders,
@@ -25,6 +26,7 @@ use crate::{
 #[derive(Debug)]
 pub(super) struct Task {
     purpose: Purpose,
+    links: Links,
     targets: HeightRanges,
     /// Of each linked peer.
     claims: BTreeMap<ReplicaId, Claim>,
@@ -39,11 +41,12 @@ pub(super) struct Task {
 }
 
 impl Task {
-    pub fn new(purpose: Purpose) -> Self {
+    pub fn new(purpose: Purpose, links: Links) -> Self {
         let (targets, claims, holders, pass, finished_at, exhausted_peers, unverifiable) = Default::default();
         let retry_delay = MIN_RETRY_DELAY;
         Self {
             purpose,
+            links,
             targets,
             claims,
             holders,
@@ -171,7 +174,7 @@ impl Task {
 
     pub fn handle_inspection(&mut self, blocks: LocalBlocks, epochs: &EpochChain) {
         if let Some(pass) = &mut self.pass {
-            pass.handle_inspection(blocks, epochs);
+            pass.handle_inspection(blocks, self.links, epochs);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Up to [`MAX_LISTED_BLOCKS`] consecutive heights: the peers' listings of them, the proof of their summaries, and their jobs.
 //!
 //! Invariant: a summary is proven by the stored record, by the proven summary above it, by a closing certificate, by a
-//! certificate that retired keys cannot have forged, or by the records of `f + 1` members.
+//! certificate that retired keys cannot have forged, or by the records of `f + 1` members on authenticated links.
 //! Memory: one listing per member, and one job per height.
 
 use std::{
@@ -16,6 +16,7 @@ use stockade_types::{
 };
 
 use super::{
+    Links,
     disk::{Anchor, LocalBlocks},
     holders::Holders,
     job::{ItemNeed, Job, Offers},
@@ -40,6 +41,7 @@ pub(super) struct Window {
     /// In descending order, without those that were passed to the disk.
     pub jobs: VecDeque<Job>,
     purpose: Purpose,
+    links: Links,
     /// Of the first of `jobs`, or of the heights below the window once none is left.
     anchor: Anchor,
     stored_summaries: BTreeMap<u64, DeliverySummary>,
@@ -102,7 +104,7 @@ fn take_proof(
 }
 
 impl Window {
-    pub fn new(blocks: LocalBlocks, epochs: &EpochChain) -> Self {
+    pub fn new(blocks: LocalBlocks, links: Links, epochs: &EpochChain) -> Self {
         let LocalBlocks { purpose, heights, anchor, mut copies, unverified_summaries, mut salvaged_batches } =
             blocks;
         let create_job = |height| {
@@ -112,6 +114,7 @@ impl Window {
             jobs: heights.clone().rev().map(create_job).collect(),
             heights,
             purpose,
+            links,
             anchor,
             stored_summaries: unverified_summaries,
             listings: BTreeMap::new(),
@@ -172,7 +175,10 @@ impl Window {
                     let digests = offering.filter_map(|(&peer, listing)| {
                         Some((peer, listing.summaries.get(&height)?.compute_digest()))
                     });
-                    find_agreed_digest(digests, epochs)
+                    find_agreed_digest(digests, epochs).filter(|_| {
+                        self.links == Links::Authenticated
+                            || is_bug_planted("follower_believes_equal_listings")
+                    })
                 });
             let run = height / BLOCKS_PER_CERTIFICATE;
             if job.certificate.is_none() && (child_digest.is_none() || !self.certified_runs.contains(&run)) {

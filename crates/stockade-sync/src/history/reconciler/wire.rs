@@ -100,7 +100,7 @@ impl Listing {
 
 impl BlockRequest {
     /// Returns the body of the response.
-    pub(crate) fn read_response(self, reader: &dyn HistoryReader) -> Vec<u8> {
+    pub fn read_response(self, reader: &dyn HistoryReader) -> Vec<u8> {
         let heights = (self.first_height..=self.last_height).rev();
         match self.content {
             BlockContent::Listing { .. } => {

@@ -3,6 +3,7 @@
 mod backfill;
 mod catch_up;
 mod fixture;
+mod follower;
 mod group_model;
 mod lost_batches;
 mod memory_disk;

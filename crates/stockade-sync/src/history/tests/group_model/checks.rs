@@ -47,7 +47,7 @@ impl Model {
     }
 
     pub(super) fn check_member(&mut self, index: usize) {
-        let (member, context) = (&self.members[index], format!("index={index}, seed={}", self.seed));
+        let (member, context) = (self.get_member(index), format!("index={index}, seed={}", self.seed));
         let Some(process) = &member.process else { return };
         let items = self.list_items(member);
         let lost_heights = list_heights(
@@ -86,7 +86,8 @@ impl Model {
                 "the block has no proof: {proof:?}, {context}"
             );
         }
-        self.members[index].disk.checked_items = items;
+        let follower = self.follower.iter_mut().map(|follower| &mut follower.member);
+        self.members.iter_mut().chain(follower).nth(index).unwrap().disk.checked_items = items;
     }
 
     pub(super) fn check_promotion(&self, departing_index: usize) {
@@ -116,10 +117,13 @@ impl Model {
         let items: Vec<_> = correct_members.iter().map(|member| self.list_items(member)).collect();
         let union: BTreeSet<_> =
             items.iter().flatten().copied().filter(|item| item.height <= last_height).collect();
-        for (member, items) in correct_members.into_iter().zip(&items) {
+        // No member fetches from the follower.
+        let follower =
+            self.follower.iter().map(|follower| (&follower.member, self.list_items(&follower.member)));
+        for (member, items) in correct_members.into_iter().zip(items).chain(follower) {
             let expired_height = member.process.as_ref().map_or(0, |process| process.get_expired_height());
             let missing_heights =
-                list_heights(union.difference(items).filter(|item| item.height >= expired_height));
+                list_heights(union.difference(&items).filter(|item| item.height >= expired_height));
             let prunable_height = member.process.as_ref().map_or(0, |process| process.prunable_height);
             if self.has_snapshot_faults()
                 && member.retained_block_count.is_some()
@@ -149,6 +153,10 @@ impl Model {
                 member.replica, member.retained_block_count, member.strategy
             )
         };
-        self.members.iter().map(describe_member).collect()
+        self.members
+            .iter()
+            .chain(self.follower.iter().map(|follower| &follower.member))
+            .map(describe_member)
+            .collect()
     }
 }

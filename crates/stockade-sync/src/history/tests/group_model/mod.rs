@@ -10,6 +10,7 @@
 //!   that it requires and that another correct member can read. With snapshot faults, every pruning member also prunes again.
 
 mod checks;
+mod follower;
 mod hostile;
 mod member;
 mod network;
@@ -21,6 +22,7 @@ use std::{collections::BTreeSet, time::Duration};
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use self::{
+    follower::Follower,
     hostile::Strategy,
     member::{Member, SnapshotBehavior},
     network::Network,
@@ -34,8 +36,10 @@ const FAULT_COUNT: usize = 14;
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(400);
 /// The next million seeds have inherited intervals, slow snapshots and false pins.
 const FIRST_SNAPSHOT_FAULT_SEED: u64 = 1_000_000;
-/// The seeds from this one on run a [`pruning_race`] instead of random faults.
+/// The next million run a [`pruning_race`] instead of random faults.
 const FIRST_RACE_SEED: u64 = 2_000_000;
+/// The seeds from this one on have a [`follower`], which is an archive in every second one.
+const FIRST_FOLLOWER_SEED: u64 = 3_000_000;
 /// Over two snapshot intervals.
 const SLOW_WRITE_DURATION: Duration = Duration::from_secs(5);
 
@@ -46,6 +50,7 @@ struct Model {
     history: History,
     /// Indexed by replica id. The last one is no member, and runs only as a learner.
     members: Vec<Member>,
+    follower: Option<Follower>,
     network: Network,
     /// The archive that the learner replaces.
     departing_index: Option<usize>,
@@ -89,6 +94,7 @@ impl Model {
             now,
             history,
             members,
+            follower: None,
             network,
             departing_index,
             damaged_height,
@@ -99,6 +105,9 @@ impl Model {
             model.add_snapshot_faults();
         }
         (0..member_count).for_each(|index| model.start_member(index));
+        if seed >= FIRST_FOLLOWER_SEED {
+            model.add_follower(seed.is_multiple_of(2).then_some(60));
+        }
         model
     }
 
@@ -121,6 +130,11 @@ impl Model {
                 pins_falsely: true,
             };
         }
+    }
+
+    /// The index after the learner's is the follower's.
+    fn get_member(&self, index: usize) -> &Member {
+        self.members.get(index).unwrap_or_else(|| &self.follower.as_ref().unwrap().member)
     }
 
     fn get_learner_index(&self) -> usize {
@@ -161,14 +175,19 @@ impl Model {
                 self.finalize_block();
             }
             for packet in self.network.take_due_packets(self.now) {
-                let is_sender_correct = self.members[packet.sender.to_index()].strategy.is_none();
-                let recipient = &mut self.members[packet.recipient.to_index()];
-                let is_blamed = recipient.handle_packet(self.now, &self.history, &mut self.network, packet);
+                let is_sender_correct = self.get_member(packet.sender.to_index()).strategy.is_none();
+                let is_blamed = match self.members.get_mut(packet.recipient.to_index()) {
+                    Some(recipient) => {
+                        recipient.handle_packet(self.now, &self.history, &mut self.network, packet)
+                    }
+                    None => self.handle_follower_packet(packet),
+                };
                 assert!(!(is_blamed && is_sender_correct), "a correct member is blamed, seed={}", self.seed);
             }
             self.members
                 .iter_mut()
                 .for_each(|member| member.run_step(self.now, &self.history, &mut self.network));
+            self.run_follower_step();
             self.promote_learner();
             self.record_coverage();
         }
@@ -260,18 +279,23 @@ impl Model {
             let duration = Duration::from_millis([300, 2_000, 12_000][self.random.usize(..3)]);
             self.run_for(duration);
             self.inject_fault();
+            if self.follower.is_some() {
+                self.inject_follower_fault();
+            }
         }
         self.run_to_convergence();
     }
 
     fn run_to_convergence(&mut self) {
         (0..self.get_learner_index()).for_each(|index| self.start_member(index));
+        self.start_follower();
         let (deadline, last_height) = (self.now + SETTLING_TIMEOUT, self.history.get_height());
         while let Err(difference) = self.check_convergence(last_height) {
             assert!(self.now < deadline, "{difference}, seed={}\n{}", self.seed, self.describe_members());
             self.run_for(Duration::from_secs(5));
         }
-        (0..self.members.len()).for_each(|index| self.check_member(index));
+        (0..self.members.len() + self.follower.iter().len()).for_each(|index| self.check_member(index));
+        self.check_follower_disk_use();
     }
 }
 
@@ -281,7 +305,7 @@ fn run_seeds(offset: usize) {
     let (first, end) =
         selection.as_deref().unwrap_or("0..24").split_once("..").expect("STOCKADE_MODEL_SEEDS is first..end");
     for seed in (first.parse::<u64>().unwrap()..end.parse().unwrap()).skip(offset).step_by(4) {
-        if seed >= FIRST_RACE_SEED {
+        if (FIRST_RACE_SEED..FIRST_FOLLOWER_SEED).contains(&seed) {
             Model::with_one_archive(seed).run_pruning_race();
             continue;
         }
@@ -348,6 +372,11 @@ fn archive_outruns_the_pruning_of_its_gap() {
 #[test]
 fn members_keep_the_gap_of_an_archive_whose_link_only_has_the_rate_of_the_log() {
     Model::with_one_archive(FIRST_RACE_SEED).run_pinned_race();
+}
+
+#[test]
+fn members_keep_the_gap_of_an_archive_through_their_restarts() {
+    Model::with_one_archive(FIRST_RACE_SEED).run_race_with_restarts();
 }
 
 /// A hostile holder's false records use the link that the archive needs.

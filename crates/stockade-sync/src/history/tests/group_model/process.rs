@@ -26,7 +26,7 @@ pub struct Process {
     pub height: u64,
     replica: ReplicaId,
     retained_block_count: Option<u64>,
-    writer: Writer,
+    pub writer: Writer,
     fetcher: Fetcher<CatchUpRequest>,
     linked: MemberSet,
     download: Option<Arc<SnapshotManifest>>,
@@ -37,7 +37,7 @@ pub struct Process {
 }
 
 /// The state after a block is its height.
-fn create_checkpoint(height: u64) -> Checkpoint {
+pub fn create_checkpoint(height: u64) -> Checkpoint {
     Checkpoint { height, replay_from_height: height + 1, state: encode(&height).into() }
 }
 
@@ -142,7 +142,7 @@ impl Process {
         operation(&mut self.catch_up, &context)
     }
 
-    fn report_input(&mut self, now: Instant, history: &History, input: StorageInput) {
+    pub fn report_input(&mut self, now: Instant, history: &History, input: StorageInput) {
         self.call_catch_up(now, history, |catch_up, context| catch_up.handle_storage_input(context, input));
     }
 
@@ -271,7 +271,8 @@ impl Process {
                 disk,
             );
         }
-        self.report_history(now, history);
+        self.prune_log(now);
+        self.report_input(now, history, StorageInput::History(self.describe_history()));
         self.call_catch_up(now, history, CatchUp::run_tick);
         self.execute_events(now, history, disk);
         let needs = self.call_catch_up(now, history, CatchUp::collect_needs);
@@ -293,7 +294,7 @@ impl Process {
         self.retained_block_count.map_or(0, |block_count| self.height.saturating_sub(block_count))
     }
 
-    fn report_history(&mut self, now: Instant, history: &History) {
+    pub fn prune_log(&self, now: Instant) {
         let expired_height = self.get_expired_height();
         if expired_height.min(self.prunable_height) > self.reader.get_lowest_height()
             && now.0.is_multiple_of(1_000_000)
@@ -301,17 +302,26 @@ impl Process {
             self.writer.prune_below(expired_height.min(self.prunable_height));
             assert!(self.writer.flush_items());
         }
-        let stored = StoredHistory {
+    }
+
+    pub fn describe_history(&self) -> StoredHistory {
+        StoredHistory {
             first_height: self.reader.get_first_height(),
             final_height: self.reader.get_final_height(),
             stored_height: self.reader.get_stored_height(),
             held_ranges: self.reader.get_held_ranges(),
             damaged_ranges: self.reader.get_damaged_ranges(),
             unconfirmed_ranges: self.reader.get_unconfirmed_ranges(),
-            expired_height,
+            expired_height: self.get_expired_height(),
             is_space_low: false,
-        };
-        self.report_input(now, history, StorageInput::History(stored));
+        }
+    }
+
+    pub fn install_checkpoint(&mut self, history: &History, checkpoint: Checkpoint, disk: &mut Disk) {
+        (self.height, disk.checkpoint_height) = (checkpoint.height, checkpoint.height);
+        let first_index = history.blocks[self.height as usize - 1].0.summary.get_end_index();
+        self.writer.install_checkpoint(Arc::new(checkpoint), Vec::new(), first_index);
+        assert!(self.writer.flush_items());
     }
 
     fn execute_events(&mut self, now: Instant, history: &History, disk: &mut Disk) {
@@ -324,10 +334,7 @@ impl Process {
                     self.report_input(now, history, StorageInput::Report(query.read_report(&self.reader)));
                 }
                 CatchUpEvent::Restored { checkpoint, .. } => {
-                    (self.height, disk.checkpoint_height) = (checkpoint.height, checkpoint.height);
-                    let first_index = history.blocks[self.height as usize - 1].0.summary.get_end_index();
-                    self.writer.install_checkpoint(Arc::new(checkpoint), Vec::new(), first_index);
-                    assert!(self.writer.flush_items());
+                    self.install_checkpoint(history, checkpoint, disk)
                 }
                 CatchUpEvent::EpochProof(_) | CatchUpEvent::HistoryAbandoned => {
                     panic!("unexpected event {event:?}")
