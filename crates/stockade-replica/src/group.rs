@@ -31,6 +31,8 @@ pub(crate) struct Group {
     pub linked_members: MemberSet,
     /// They only fetch history. Nothing that they claim counts.
     pub learners: Vec<Member>,
+    /// See [`stockade_sync::CatchUp::find_stated_learners`].
+    pub stated_learners: Option<Vec<Member>>,
     /// The members that the newest known epoch has dropped, until the log reaches it. They may be the only holders of the
     /// last blocks before it. They only supply history, which is verified, and nothing that they claim counts.
     pub former_members: MemberSet,
@@ -70,6 +72,7 @@ impl Group {
             governance,
             linked_members: MemberSet::EMPTY,
             learners: Vec::new(),
+            stated_learners: None,
             former_members: MemberSet::EMPTY,
             linked_keys: Vec::new(),
             violators: MemberSet::EMPTY,
@@ -197,7 +200,11 @@ impl Group {
     pub fn list_learners(&self) -> Vec<Member> {
         let is_current = self.known_epochs.get_newest().epoch.number == self.membership.epoch.number;
         let is_serving = is_current && self.membership.members.contains(self.id);
-        if is_serving { self.governance.list_learners() } else { Vec::new() }
+        if is_serving {
+            self.stated_learners.clone().unwrap_or_else(|| self.governance.list_learners())
+        } else {
+            Vec::new()
+        }
     }
 
     /// Derives the members to keep links with from the epochs and the sanctions, and returns them.

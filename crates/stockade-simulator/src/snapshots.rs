@@ -220,8 +220,8 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns the greatest readable height of `host_id` that is older than its retention period, or 0.
-    fn find_expired_height(&mut self, host_id: HostId) -> u64 {
+    /// Returns the greatest readable height of `host_id` that is older than `period_count` retention periods, or 0.
+    fn find_expired_height(&mut self, host_id: HostId, period_count: u64) -> u64 {
         let (retention, now, host) = (self.get_retention(host_id), self.events.now, &mut self.hosts[host_id]);
         let (Some(retention), Some(process)) = (retention, &mut host.process) else { return 0 };
         let newest_height = host.disk.get_held_ranges().get_last_height().unwrap_or(0);
@@ -234,7 +234,7 @@ impl Simulation {
         let read_timestamp =
             |height| host.disk.read_final_block(height).map(|block| block.header.timestamp_ms);
         let now_ms = read_timestamp(newest_height).unwrap_or(0) + idle_duration.as_millis() as u64;
-        let oldest_ms = now_ms.saturating_sub(retention.duration.as_millis() as u64);
+        let oldest_ms = now_ms.saturating_sub(period_count * retention.duration.as_millis() as u64);
         let is_expired = |&height: &u64| {
             height < newest_height && read_timestamp(height).is_some_and(|time_ms| time_ms < oldest_ms)
         };
@@ -245,7 +245,7 @@ impl Simulation {
     pub(crate) fn prune_history(&mut self, host: HostId) -> Result<(), Violation> {
         self.check_retention(host)?;
         let prunable_height = self.hosts[host].process.as_ref().map_or(0, |process| process.prunable_height);
-        let height = self.find_expired_height(host).min(prunable_height);
+        let height = self.find_expired_height(host, 1).min(prunable_height);
         let is_space_low = self.hosts[host].is_space_low();
         self.hosts[host].disk.prune_below(height, is_space_low);
         self.report_history(host);
@@ -253,9 +253,12 @@ impl Simulation {
     }
 
     pub(crate) fn report_history(&mut self, host_id: HostId) {
-        let (expired_height, host) = (self.find_expired_height(host_id), &self.hosts[host_id]);
+        let [expired_height, min_pinned_height] =
+            [1, 2].map(|count| self.find_expired_height(host_id, count));
+        let host = &self.hosts[host_id];
         let is_space_low = host.is_space_low();
-        let stored = StoredHistory { expired_height, is_space_low, ..host.disk.describe_history() };
+        let stored =
+            StoredHistory { expired_height, min_pinned_height, is_space_low, ..host.disk.describe_history() };
         let is_pending = !host.disk.damage.has_finished_scrub;
         self.push_storage_input(host_id, StorageInput::History(stored));
         self.push_storage_input(host_id, StorageInput::Scrub { is_pending });

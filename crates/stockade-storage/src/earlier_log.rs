@@ -13,7 +13,7 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-use stockade_types::{HeightRanges, encode};
+use stockade_types::{HeightRanges, encode, is_bug_planted};
 
 use crate::{
     StorageError,
@@ -172,9 +172,19 @@ impl EarlierLog {
                 && blocks.earlier_segments.contains_position(entry.location.position)
         };
         if !is_one_run {
-            for (height, entry) in
-                blocks.heights.read_entries_at_gap_ends(&self.gaps, segment.previous_height, is_in_segment)
-            {
+            let mut entries =
+                blocks.heights.read_entries_at_gap_ends(&self.gaps, segment.previous_height, is_in_segment);
+            // A log that was emptied starts at the same position, so the entry of a pruned block can point into other records.
+            if !entries.is_empty() && !is_bug_planted("stale_entry_is_damage") {
+                let get_end = |location: Location| location.position + u64::from(location.length);
+                blocks.earlier_segments.scan_segment(segment, |intact, _, _| {
+                    entries.retain(|(_, HeightEntry { location, .. })| {
+                        get_end(*location) <= intact.position || get_end(intact) <= location.position
+                    });
+                    if entries.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                })?;
+            }
+            for (height, entry) in entries {
                 self.gaps.remove_height(RangeStart { height, index: entry.first_index });
                 suspects.insert_range(height..=height);
             }

@@ -1,6 +1,6 @@
 //! Keeps expired blocks, and so their results, for an archive that is still fetching them.
 //!
-//! Invariant: the pin keeps at most as many expired blocks as the replica has unexpired ones, and none without spare disk
+//! Invariant: the pin keeps no block beyond twice the retention period, and none without spare disk
 //! space. So no member stops pruning or fills a disk, and no member's statement weakens another's.
 //! Rationale: a statement counts for one or two [`BASE_DURATION`]s, which covers a lost link or a restart of the archive.
 //! Memory: [`MAX_FOLLOWER_STATEMENTS`] heights.
@@ -77,10 +77,8 @@ impl HistoryPin {
     /// Returns the height from which no block may be pruned.
     pub fn get_height(&self, stored: &StoredHistory, has_spare_space: bool) -> Option<u64> {
         let stated_height = self.find_stated_height()?;
-        let unexpired_count = stored.final_height.saturating_sub(stored.expired_height);
-        let min_height = stored.expired_height.saturating_sub(unexpired_count);
         (has_spare_space && !is_bug_planted("prunes_blocks_that_an_archive_fetches"))
-            .then_some(stated_height.max(min_height))
+            .then_some(stated_height.max(stored.min_pinned_height))
     }
 }
 
@@ -90,7 +88,12 @@ mod tests {
 
     #[test]
     fn keeps_a_bounded_number_of_blocks_for_a_bounded_time_while_space_is_spare() {
-        let stored = StoredHistory { final_height: 1_000, expired_height: 900, ..StoredHistory::default() };
+        let stored = StoredHistory {
+            final_height: 901,
+            expired_height: 900,
+            min_pinned_height: 800,
+            ..StoredHistory::default()
+        };
         let mut pin = HistoryPin::default();
         assert_eq!(pin.get_height(&stored, true), None);
         [Some(850), Some(u64::MAX), None].into_iter().for_each(|height| pin.record_statement(height));

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
+use stockade_types::{HeightRanges, MAX_MEMBERS, Member, MemberSet, ReplicaId, Signature};
 
 use crate::{SnapshotId, snapshot_limits::MAX_OFFERS};
 
@@ -91,6 +91,8 @@ pub struct Inventory {
     pub offers: Vec<SnapshotOffer>,
     /// Includes the indexes whose results the sender can serve.
     pub result_indexes: HeightRanges,
+    /// The approved learners, while a peer states `is_space_low`, since that peer delivers no block.
+    pub learners: Vec<Member>,
 }
 
 impl Default for Inventory {
@@ -108,6 +110,7 @@ impl Default for Inventory {
             space_report: SpaceReport::default(),
             offers: Vec::new(),
             result_indexes: HeightRanges::default(),
+            learners: Vec::new(),
         }
     }
 }
@@ -129,6 +132,7 @@ impl Inventory {
         [&self.held_ranges, &self.damaged_ranges, &self.unconfirmed_ranges, &self.result_indexes]
             .iter()
             .all(|ranges| ranges.count_ranges() <= MAX_STATED_RANGES)
+            && self.learners.len() <= MAX_MEMBERS
             && self.offers.len() <= MAX_OFFERS
             && self.offers.iter().all(|offer| offer.signatures.len() <= MAX_MEMBERS)
     }

@@ -189,8 +189,24 @@ fn follower_prunes_only_below_a_snapshot_of_its_service() {
 #[test]
 fn diverged_follower_keeps_pruning() {
     let (counters, _follower, service) = prune_follower_without_snapshot(false);
-    let get_status = || counters.group.get_status(FOLLOWER);
     service.lock_state().offset = 9;
+    check_pruning_of_diverged_follower(&counters);
+}
+
+#[test]
+fn follower_whose_replay_differs_from_its_stored_results_keeps_pruning() {
+    let (counters, service) = (CounterGroup::start(|_| {}), Arc::<Counter>::default());
+    let settings =
+        FollowerSettings::from_toml("[snapshots]\nretention_s = 0\nsegment_bytes = 1048576").unwrap();
+    service.lock_state().refuses_snapshots = true;
+    let _follower = counters.group.start_follower_with_settings(service.clone(), settings);
+    counters.wait_for_held_result(FOLLOWER, &counters.save_with_result(0..4));
+    *service.lock_state() = CounterState { offset: 9, refuses_snapshots: true, ..Default::default() };
+    check_pruning_of_diverged_follower(&counters);
+}
+
+fn check_pruning_of_diverged_follower(counters: &CounterGroup) {
+    let get_status = || counters.group.get_status(FOLLOWER);
     wait_until("the follower has found the divergence", || {
         counters.group.save_message(0, "add");
         get_status()["service_state"] == "diverged"

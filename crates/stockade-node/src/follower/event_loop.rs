@@ -33,7 +33,7 @@ use crate::{
     health::Health,
     node_status::Timestamp,
     notifier::Notification,
-    service::{HeldResults, ServiceHost},
+    service::{HeldResults, ServiceHost, ServiceState},
 };
 
 const NODE_STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -343,7 +343,13 @@ impl EventLoop {
         let (clock, reader) = (self.upstream.clock, &self.upstream.reader);
         let (now, final_height) = (clock.get_now(), reader.get_final_height());
         let mut service = self.service.refresh_status(now, &mut self.follower);
-        let height = service.service_applied_height.map_or(u64::MAX, |height| height.saturating_add(1));
+        // Only a reset ends a divergence, and the service then needs other blocks.
+        let is_diverged = service.service_state == Some(ServiceState::Diverged)
+            && !is_bug_planted("diverged_replay_stops_pruning");
+        let height = service
+            .service_applied_height
+            .filter(|_| !is_diverged)
+            .map_or(u64::MAX, |height| height.saturating_add(1));
         self.is_service_replaying &= height < service.expired_height;
         let first_height = if self.is_service_replaying { height } else { service.expired_height.max(1) };
         let retained_heights = HeightRanges::from(first_height..=final_height);

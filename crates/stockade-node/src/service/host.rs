@@ -214,6 +214,7 @@ impl ServiceHost {
             damaged_ranges: self.reader.get_damaged_ranges(),
             unconfirmed_ranges: self.reader.get_unconfirmed_ranges(),
             expired_height: self.retention.as_ref().map_or(0, Retention::get_expired_height),
+            min_pinned_height: self.retention.as_ref().map_or(0, Retention::get_min_pinned_height),
             is_space_low: self.reader.get_disk_usage().is_space_low,
         }
     }

@@ -181,9 +181,7 @@ fn archive_with_a_full_disk_serves_its_history_to_its_learner() -> TestResult {
     })
 }
 
-/// The archive learns of its learner only from a block, or from a snapshot once that block is pruned.
 #[test]
-#[should_panic(expected = "known issue")]
 fn learner_replaces_an_archive_whose_disk_was_full_before_its_approval() {
     let mut simulation = start_group_with_sole_archive(20, Duration::from_secs(30)).unwrap();
     simulation.apply_fault(FILL_ARCHIVE).unwrap();
@@ -191,7 +189,7 @@ fn learner_replaces_an_archive_whose_disk_was_full_before_its_approval() {
     replace_archive(&mut simulation).unwrap();
     simulation.run_for(Duration::from_secs(20)).unwrap();
     assert!(simulation.get_status(4).is_some_and(|status| status.height > 0), "the learner has not started");
-    assert!(simulation.get_disk(4).get_readable_ranges().contains_height(1), "known issue");
+    assert!(simulation.get_disk(4).get_readable_ranges().contains_height(1));
 }
 
 /// Only the summaries that the others keep of their pruned blocks connect the archive's blocks to their epoch's end.

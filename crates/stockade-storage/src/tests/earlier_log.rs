@@ -114,6 +114,24 @@ fn prunes_prepended_blocks_without_the_main_log() {
 }
 
 #[test]
+fn entry_of_a_pruned_block_is_no_damage_in_a_new_earlier_log() {
+    let (history, directory) = (History::generate(3, 100), create_directory());
+    let config = create_config(directory.path(), &history);
+    prepend_blocks(&restore_snapshot(&config, &history, SNAPSHOT_HEIGHT), &history, 70).unwrap();
+    let fixture = restore_snapshot(&config, &history, 100);
+    fixture.writer.prune_below(101);
+    fixture.sync_state(None).unwrap();
+    assert!(fixture.writer.flush_items());
+    drop(fixture);
+    prepend_blocks(&Fixture::open(&config).unwrap(), &history, SNAPSHOT_HEIGHT + 1).unwrap();
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(
+        (fixture.list_damaged_heights(), fixture.reader.get_held_ranges()),
+        (Vec::new(), (81..=100).into())
+    );
+}
+
+#[test]
 fn repairs_a_damaged_prepended_block() {
     let (history, directory) = (History::generate(3, SNAPSHOT_HEIGHT), create_directory());
     let config = create_config(directory.path(), &history);

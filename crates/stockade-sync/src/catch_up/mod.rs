@@ -12,7 +12,8 @@ mod tests;
 use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{
-    BlockHeader, CheckpointHead, FinalBlock, HeightRanges, Instant, MemberSet, Now, RecoveryId, ReplicaId,
+    BlockHeader, CheckpointHead, FinalBlock, HeightRanges, Instant, Member, MemberSet, Now, RecoveryId,
+    ReplicaId, is_bug_planted,
 };
 
 use crate::tuning::plan::MAX_LIVE_LAG_BLOCKS;
@@ -74,6 +75,8 @@ pub struct CatchUp {
     head_age: Duration,
     follower_snapshots: FollowerSnapshots,
     promotion: Promotion,
+    /// Those of the delivered log.
+    learners: Vec<Member>,
     epochs: EpochFetcher,
     schedule: SnapshotSchedule,
     certifier: Certifier,
@@ -114,6 +117,7 @@ impl CatchUp {
             head_age: Duration::MAX,
             follower_snapshots: FollowerSnapshots::default(),
             promotion: Promotion::default(),
+            learners: Vec::new(),
             epochs: EpochFetcher::new(),
             schedule: SnapshotSchedule::default(),
             certifier: Certifier::default(),
@@ -182,6 +186,30 @@ impl CatchUp {
         if std::mem::replace(&mut self.promotion.departing_members, members) != members {
             self.publish_status(CatchUpStatus { blocker: self.find_blocker(), ..self.status.clone() });
         }
+    }
+
+    /// Sets the learners that the delivered log has approved.
+    pub fn set_learners(&mut self, learners: Vec<Member>) {
+        self.learners = learners;
+    }
+
+    /// Returns the learners that `f + 1` members of the delivered epoch state, while the own disk is too full to deliver
+    /// their approval. An archive must serve them, or else nobody can replace it.
+    pub fn find_stated_learners(&self, context: &CatchUpContext) -> Option<Vec<Member>> {
+        let membership = context.delivered_epochs.get_newest();
+        let statements = || {
+            let inventories = self.peers.iter_inventories().filter(|&(peer, inventory)| {
+                !inventory.learners.is_empty()
+                    && membership.members.contains(peer)
+                    && self.peers.get_head(peer).epoch == membership.epoch.number
+            });
+            inventories.map(|(_, inventory)| &inventory.learners)
+        };
+        let is_agreed = |learners: &&Vec<Member>| {
+            statements().filter(|other| other == learners).count() >= membership.thresholds.one_honest
+        };
+        (self.driver.is_space_low && !is_bug_planted("full_archive_ignores_stated_learners"))
+            .then(|| statements().find(is_agreed).cloned())?
     }
 
     /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.

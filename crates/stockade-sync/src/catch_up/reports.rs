@@ -59,7 +59,9 @@ impl CatchUp {
             self.get_group_height(),
             self.promotion.awaits_results().then_some(1),
         );
+        let has_full_peer = !self.peers.select_peers(|inventory| inventory.is_space_low).is_empty();
         let inventory = Inventory {
+            learners: if has_full_peer { self.learners.clone() } else { Vec::new() },
             held_ranges: limit_ranges(self.reconciler.get_readable_ranges()),
             damaged_ranges: limit_ranges(self.reconciler.get_damaged_ranges()),
             unconfirmed_ranges: limit_ranges(self.reconciler.get_unconfirmed_ranges()),

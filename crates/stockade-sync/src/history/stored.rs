@@ -17,6 +17,8 @@ pub struct StoredHistory {
     pub unconfirmed_ranges: HeightRanges,
     /// The greatest height that is known to be older than the retention period, or 0. It is 0 without retention.
     pub expired_height: u64,
+    /// Like `expired_height`, for twice that period. No peer pins a block below it.
+    pub min_pinned_height: u64,
     pub is_space_low: bool,
 }
 

@@ -31,6 +31,8 @@ pub struct Retention {
     prunable_heights: mpsc::Sender<u64>,
     /// The greatest height that is known to be older than `retention_s`, or 0.
     expired_height: Arc<AtomicU64>,
+    /// The same for twice `retention_s`.
+    min_pinned_height: Arc<AtomicU64>,
     /// They keep the roots of the blocks first.
     results: Arc<OnceLock<Weak<Results>>>,
 }
@@ -40,9 +42,14 @@ impl Retention {
         let (prunable_heights, receiver) = mpsc::channel();
         let expired_height =
             Arc::new(AtomicU64::new(find_expired_height(&reader, retention_s, Duration::ZERO)));
+        let min_pinned_height = Arc::<AtomicU64>::default();
         let results = Arc::<OnceLock<Weak<Results>>>::default();
-        let retention =
-            Self { prunable_heights, expired_height: expired_height.clone(), results: results.clone() };
+        let retention = Self {
+            prunable_heights,
+            expired_height: expired_height.clone(),
+            min_pinned_height: min_pinned_height.clone(),
+            results: results.clone(),
+        };
         spawn_thread("retention", move || {
             let mut prunable_height = 0;
             let (mut newest_height, mut newest_since) = (None, Instant::now());
@@ -52,6 +59,9 @@ impl Retention {
                     (newest_height, newest_since) = (heights.get_last_height(), Instant::now());
                 }
                 let first_height = reader.get_first_height();
+                let height =
+                    find_expired_height(&reader, retention_s.saturating_mul(2), newest_since.elapsed());
+                min_pinned_height.fetch_max(height, Ordering::Relaxed);
                 expired_height.fetch_max(
                     find_expired_height(&reader, retention_s, newest_since.elapsed()),
                     Ordering::Relaxed,
@@ -87,6 +97,10 @@ impl Retention {
 
     pub fn allow_pruning(&self, height: u64) {
         self.prunable_heights.send(height).ok();
+    }
+
+    pub fn get_min_pinned_height(&self) -> u64 {
+        self.min_pinned_height.load(Ordering::Relaxed)
     }
 
     pub fn get_expired_height(&self) -> u64 {

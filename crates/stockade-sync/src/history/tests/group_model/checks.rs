@@ -115,8 +115,20 @@ impl Model {
             .filter(|member| member.strategy.is_none() && member.process.is_some())
             .collect();
         let items: Vec<_> = correct_members.iter().map(|member| self.list_items(member)).collect();
-        let union: BTreeSet<_> =
-            items.iter().flatten().copied().filter(|item| item.height <= last_height).collect();
+        // A member rightly refuses a record with forged batches if its own disk refutes it. The true batches still count.
+        let is_true = |member: &Member, item: &Item| {
+            let record =
+                member.process.as_ref().and_then(|process| process.reader.read_final_block(item.height));
+            let tips = &self.history.blocks[item.height as usize - 1].0.batches;
+            item.batch_digest.is_some()
+                || record.is_some_and(|record| tips.iter().all(|tip| record.batches.contains(tip)))
+        };
+        let union: BTreeSet<_> = (correct_members.iter().zip(&items))
+            .flat_map(|(member, items)| {
+                items.iter().filter(move |item| item.height <= last_height && is_true(member, item))
+            })
+            .copied()
+            .collect();
         // No member fetches from the follower.
         let follower =
             self.follower.iter().map(|follower| (&follower.member, self.list_items(&follower.member)));

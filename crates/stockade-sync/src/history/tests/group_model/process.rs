@@ -313,6 +313,9 @@ impl Process {
             damaged_ranges: self.reader.get_damaged_ranges(),
             unconfirmed_ranges: self.reader.get_unconfirmed_ranges(),
             expired_height: self.get_expired_height(),
+            min_pinned_height: self
+                .retained_block_count
+                .map_or(0, |count| self.height.saturating_sub(2 * count)),
             is_space_low: false,
         }
     }
