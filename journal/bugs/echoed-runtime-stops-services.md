@@ -22,5 +22,5 @@ split the services between the `f + 1`th upgrade and the quorum's. That executio
 
 **What remains.** Once more than `f` correct members have upgraded, hostile ones can stop both sides until the rest have. So can a restart of all replicas during the upgrade, which forgets the group's runtime.
 
-**Tests.** `echoes_of_one_members_runtime_do_not_stop_the_service`, `only_one_runtime_runs_and_all_services_continue_after_the_last_upgrade`, which tries every split and claim of seven
+**Tests.** The ledger's test of SQLite versions asserted the pause at two of four, and now requires a transfer at each step. `echoes_of_one_members_runtime_do_not_stop_the_service`, `only_one_runtime_runs_and_all_services_continue_after_the_last_upgrade`, which tries every split and claim of seven
 members, and `group_saves_and_proves_results_at_each_step_of_a_rolling_upgrade_of_the_runtime` on processes.

@@ -2,6 +2,7 @@
 
 import sys
 
+from stockade_test_support import wait_until
 from test_ledger import group  # noqa: F401
 
 OTHER_VERSION_PROGRAM = "import sqlite3; from stockade_ledger import cli; sqlite3.sqlite_version = '9.0.0'; cli.main()"
@@ -27,14 +28,15 @@ def test_service_with_another_sqlite_version_is_diverged_until_a_quorum_has_it(g
     error = group.read_api(0, "/v1/status")["service_error"]
     assert "SQLite 9.0.0" in error and "give all the same one and reset nothing" in error
     assert group.run_ledger(transfer).returncode == 0
-    upgrade_sqlite(1)
-    for replica in range(4):
-        group.wait_for_status(replica, service_state="diverged")
-    for replica in (2, 3):
-        upgrade_sqlite(replica)
-    for replica in range(4):
-        group.wait_for_status(replica, service_state="current")
-    assert group.run_ledger(transfer).stdout.startswith("sequence 2 at index 2: accepted")
+    # The other three compare their samples meanwhile.
+    end_timestamp_ms = group.read_api(3, "/v1/status")["block_timestamp_ms"] + 3_000
+    wait_until("3 s pass", lambda: group.read_api(3, "/v1/status")["block_timestamp_ms"] > end_timestamp_ms)
+    for upgraded, diverged in [(1, {0, 1}), (2, {3}), (3, set())]:
+        upgrade_sqlite(upgraded)
+        for replica in sorted(range(4), key=lambda replica: replica not in diverged):
+            group.wait_for_status(replica, service_state="diverged" if replica in diverged else "current")
+        sequence = upgraded + 1
+        assert group.run_ledger(transfer).stdout.startswith(f"sequence {sequence} at index {sequence}: accepted")
 
 
 def test_new_member_with_an_edited_schema_is_diverged(group):  # noqa: F811
