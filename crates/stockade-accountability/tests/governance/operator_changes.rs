@@ -176,3 +176,16 @@ fn passes_under_version_1_rules() {
         invalid_changes_name_their_cause,
     ]);
 }
+
+#[test]
+#[should_panic(expected = "an old epoch is still in memory")]
+fn old_epochs_are_freed() {
+    let mut log = Log::new(4);
+    log.adopt_changes(Vec::new());
+    let membership = std::sync::Arc::downgrade(log.epochs.get_newest());
+    for _ in 0..100 {
+        log.advance_time(1_000);
+        log.adopt_changes(Vec::new());
+    }
+    assert_eq!(membership.strong_count(), 0, "an old epoch is still in memory");
+}

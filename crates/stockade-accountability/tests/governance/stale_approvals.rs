@@ -145,3 +145,13 @@ fn log_of_an_earlier_release_replays_a_late_adoption() {
     log.close_epoch();
     assert_eq!(log.get_epoch().members.len(), 5);
 }
+
+/// Four members tolerate one fault, and seven tolerate two, so the holder of the last approval can wait for two faults.
+#[test]
+#[should_panic(expected = "a hostile member chose the time of the removals")]
+fn withheld_approval_does_not_remove_members_days_later() {
+    let mut log = Log::new(7);
+    let removals = (0..3).map(|index| Change::Remove { replica: to_replica(index) }).collect();
+    approve_with_delay(&mut log, removals, 6 * 86_400_000);
+    assert!(log.governance.get_pending_epoch().is_none(), "a hostile member chose the time of the removals");
+}

@@ -783,3 +783,39 @@ fn follower_calls_the_members_with_a_reloaded_certificate() {
     let arguments = format!("subscribe --count 1 --follower https://127.0.0.5:{port} {options}");
     assert!(run_command(path, &arguments).contains("hello"));
 }
+
+#[test]
+#[should_panic(expected = "a host writes to a group that it has no instance of")]
+fn certificate_of_a_host_is_valid_only_in_its_groups() {
+    let mut fleet = Fleet::new();
+    let path = &fleet.get_path().to_owned();
+    fleet.edit_manifest("[groups.votes]", "[groups.votes]\nhosts = ['host0', 'host1', 'host2', 'host4']");
+    (0..5).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    run_command(path, CREATE);
+    (0..5).for_each(|host| _ = fleet.apply_manifest(host));
+    (0..4).for_each(|host| fleet.start_instances(host, &["orders"]));
+    let is_saved = |host| {
+        let options = format!("--group fleet/groups/orders.toml --profile state/host{host}/profile.toml");
+        create_command(path, &format!("submit hello --timeout-s 60 {options}"))
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    wait_until("the group saves messages", || is_saved(0));
+    assert!(!is_saved(4), "a host writes to a group that it has no instance of");
+}
+
+/// The edit needs only write access to a host's copy of the public directory, and none to `--authority-directory`.
+#[test]
+#[should_panic(expected = "an edit without the authority is signed")]
+fn approve_signs_no_manifest_that_was_edited_after_create() {
+    let fleet = start_fleet_with_clients();
+    fleet.edit_manifest("[groups.votes]", "[groups.votes]\nparameters.block_interval_ms = 50");
+    let arguments = format!("fleet approve {MANIFEST} --host host0");
+    let output = create_command(fleet.get_path(), &arguments).output().unwrap();
+    assert!(
+        !String::from_utf8_lossy(&output.stdout).contains("Approvals: 1"),
+        "an edit without the authority is signed"
+    );
+}
