@@ -79,7 +79,7 @@ impl ResultStream {
         has_heartbeats: bool,
         signer: Option<proto::AnswerSigner>,
     ) -> Self {
-        let (session, replies) = Session::new(client);
+        let (session, replies) = Session::new(client, reader.get_budget());
         Self {
             submissions,
             input: Some((reader, session)),

@@ -71,7 +71,7 @@ pub async fn read_body(body: &mut Option<RequestBody>) -> Result<Vec<u8>, ApiErr
     let Some(body) = body else { return Ok(Vec::new()) };
     let mut bytes = Vec::new();
     loop {
-        let size_bytes = body.upload.get_remaining_bytes().saturating_add(bytes.len() as u64);
+        let size_bytes = body.control.get_remaining_bytes().saturating_add(bytes.len() as u64);
         if size_bytes > MAX_BODY_BYTES as u64 {
             let message = format!(
                 "the request body of at least {size_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes; a payload \

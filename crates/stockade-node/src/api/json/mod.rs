@@ -11,5 +11,6 @@ mod route;
 mod router;
 
 pub use input::discard_body;
+pub use response::create_error_response;
 pub use route::{find_required_role, is_monitoring};
 pub use router::{handle_request, refuse_request};

@@ -94,7 +94,7 @@ pub async fn handle_request(
         Err(error) => {
             if let Some(body) = body {
                 body.meter.release_received();
-                if let Some(body) = body.upload.take_body() {
+                if let Some(body) = body.control.take_body() {
                     discard_body(&head, body).await;
                 }
             }

@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     pin::Pin,
-    sync::{Arc, Mutex, Weak, atomic::Ordering::Relaxed},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -24,10 +24,10 @@ use super::{
     budget::{Budget, Charge},
     connection::Connection,
     error::ApiError,
+    eviction::RequestControl,
     quota::ClientQuota,
     sizes::{REQUEST_OVERHEAD_BYTES, WAITER_PERCENT},
     unsent::PendingFrames,
-    upload::Upload,
 };
 use crate::mutex::lock;
 
@@ -89,11 +89,7 @@ impl Unconsumed {
 }
 
 pub struct RequestBody {
-    pub upload: Arc<Upload>,
-    /// The budget with which `upload` is registered once it has to wait.
-    unregistered_budget: Option<Arc<Budget>>,
-    /// The charge of the request itself.
-    overhead_bytes: usize,
+    pub control: Arc<RequestControl>,
     pub meter: BodyMeter,
     /// Whether the next frame starts with the length of the whole body.
     pub is_unary_grpc: bool,
@@ -102,23 +98,28 @@ pub struct RequestBody {
 }
 
 impl RequestBody {
-    pub fn new(inner: Incoming, request: &mut ActiveRequest, timeout: Duration) -> Self {
-        let budget = request.client.in_flight_bytes.clone();
-        let (charge, upload) = (budget.force_charge(0), Upload::new(inner, budget.clone()));
+    pub fn new(inner: Incoming, request: &mut ActiveRequest, is_write: bool, timeout: Duration) -> Self {
+        let control =
+            RequestControl::new(inner, request.connection.clone(), request.budget.clone(), is_write);
         if request.is_bidirectional {
-            request.streamed_upload = Arc::downgrade(&upload);
-            request.connection.streamed_uploads.register_upload(&upload);
+            request.connection.streams.register_request(&control);
         }
+        request.control = Some(control.clone());
+        let charge = request.budget.force_charge(0);
         let unconsumed = Unconsumed { charge, received_bytes: 0, deadline: Some(Instant::now() + timeout) };
         Self {
-            upload,
-            unregistered_budget: Some(budget),
-            overhead_bytes: request.charge.get_amount(),
+            control,
             meter: BodyMeter(Arc::new(Mutex::new(unconsumed))),
             is_unary_grpc: false,
             timeout,
             timer: None,
         }
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        self.control.take_body();
     }
 }
 
@@ -132,14 +133,7 @@ impl Body for RequestBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = self.get_mut();
         let mut unconsumed = lock(&this.meter.0);
-        let frame = this.upload.poll_frame(context);
-        let held_bytes =
-            if frame.is_pending() { this.overhead_bytes + unconsumed.charge.get_amount() } else { 0 };
-        this.upload.held_bytes.store(held_bytes, Relaxed);
-        if let Some(budget) = this.unregistered_budget.take_if(|_| held_bytes > 0) {
-            budget.register_upload(&this.upload);
-        }
-        let error = match frame {
+        let error = match this.control.poll_frame(context) {
             Poll::Ready(None) => return Poll::Ready(None),
             Poll::Ready(Some(Ok(frame))) => {
                 let data = frame.data_ref().map_or(&[][..], |data| data);
@@ -209,6 +203,11 @@ impl MessageReader {
         Self { body, unread: Bytes::new(), partial: Vec::new() }
     }
 
+    /// Returns the counter to which the stream's results are charged.
+    pub fn get_budget(&self) -> Arc<Budget> {
+        self.body.control.budget.clone()
+    }
+
     /// Returns how much of the next message has arrived.
     pub fn get_partial_bytes(&self) -> usize {
         self.partial.len()
@@ -251,8 +250,10 @@ pub struct ActiveRequest {
     /// Whether the response streams while the request does. Its bytes then count as in flight, so that a client
     /// that takes no results cannot send more.
     is_bidirectional: bool,
-    /// The request body of a bidirectional call.
-    streamed_upload: Weak<Upload>,
+    /// A counter of the client's `in_flight_bytes`.
+    budget: Arc<Budget>,
+    /// `None` for a refused request.
+    control: Option<Arc<RequestControl>>,
     is_prepaid: bool,
     /// Whether the response counts toward the client's reads.
     pub is_read: bool,
@@ -264,12 +265,14 @@ impl ActiveRequest {
     /// From here on the connection cannot be displaced.
     pub fn start_request(connection: Arc<Connection>, client: Arc<ClientQuota>) -> Self {
         connection.update_activity(|activity| activity.request_count += 1);
-        let charge = client.in_flight_bytes.force_charge(0);
+        let budget = client.in_flight_bytes.create_counter();
+        let charge = budget.force_charge(0);
         Self {
             connection,
             client,
             is_bidirectional: false,
-            streamed_upload: Weak::new(),
+            budget,
+            control: None,
             is_prepaid: false,
             is_read: false,
             charge,
@@ -288,7 +291,7 @@ impl ActiveRequest {
     }
 
     fn get_response_budget(&self) -> &Arc<Budget> {
-        if self.is_bidirectional { &self.client.in_flight_bytes } else { &self.client.unsent_bytes }
+        if self.is_bidirectional { &self.budget } else { &self.client.unsent_bytes }
     }
 }
 
@@ -351,14 +354,13 @@ impl ResponseBody {
         let pending =
             Arc::new(Mutex::new(PendingFrames { frames: VecDeque::new(), used_at: Instant::now() }));
         let body = Self { inner, request: request.into(), unpolled_charge, pending };
-        body.set_request_unread(true);
+        body.set_blocked(true);
         body
     }
 
     /// Moves the next frame of `inner`, if it has one, to `pending`.
     fn poll_inner_frame(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let frame = Pin::new(&mut self.inner).poll_frame(context);
-        self.set_request_unread(frame.is_ready());
         let frame = ready!(frame);
         self.unpolled_charge.release_all();
         let bytes = match frame {
@@ -391,25 +393,15 @@ impl ResponseBody {
         Poll::Ready(())
     }
 
-    /// A bidirectional call reads its request only while its response is pending.
-    fn set_request_unread(&self, is_unread: bool) {
-        let connection = &self.request.connection;
-        if let Some(upload) = self.request.streamed_upload.upgrade() {
-            upload.set_unread(is_unread.then_some(&connection.unread_body_count));
-        }
-        if self.request.is_bidirectional && !is_unread {
-            connection.resume_reading();
+    /// The response is blocked unless the HTTP library waits for its next frame.
+    fn set_blocked(&self, is_blocked: bool) {
+        if let Some(control) = &self.request.control {
+            control.set_response_blocked(is_blocked, self.request.is_bidirectional);
         }
     }
 
     fn has_pending_frames(&self) -> bool {
         !lock(&self.pending).frames.is_empty()
-    }
-}
-
-impl Drop for ResponseBody {
-    fn drop(&mut self) {
-        self.set_request_unread(false);
     }
 }
 
@@ -422,8 +414,16 @@ impl Body for ResponseBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = self.get_mut();
-        if !this.has_pending_frames() {
-            ready!(this.poll_inner_frame(context));
+        let is_ready = this.has_pending_frames() || this.poll_inner_frame(context).is_ready();
+        this.set_blocked(is_ready);
+        if !is_ready {
+            let Some(control) = &this.request.control else { return Poll::Pending };
+            return control.poll_eviction(context).map(|error| {
+                this.inner = tonic::body::Body::empty();
+                let status = Status::from(error);
+                let mut trailers = hyper::HeaderMap::new();
+                Some(status.add_header(&mut trailers).map(|()| Frame::trailers(trailers)))
+            });
         }
         let mut pending = lock(&this.pending);
         pending.used_at = Instant::now();

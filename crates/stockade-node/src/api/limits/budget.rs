@@ -4,13 +4,13 @@
 //! is reserved for budgets that use at most 1/64 of it, so exhausting it takes more than 16 clients.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use super::{
     error::ApiError,
-    upload::{Upload, UploadList},
+    eviction::{Evictor, RequestControl},
 };
 
 const RESERVE_DIVISOR: usize = 4;
@@ -25,24 +25,35 @@ pub struct Budget {
     /// The checks of child budgets that this limit has failed.
     refusal_count: AtomicUsize,
     parent: Option<Arc<Budget>>,
-    /// The uploads of child budgets that have waited for their clients.
-    uploads: UploadList,
+    /// Whether it only counts a part of its parent's charges, without a limit of its own.
+    is_counter: bool,
+    evictor: OnceLock<Box<Evictor>>,
 }
 
 impl Budget {
     pub fn new(name: &'static str, limit: usize, parent: Option<&Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self {
+        Arc::new(Self::create_budget(name, limit, parent))
+    }
+
+    /// Returns a budget whose charges are also charged to this one, and checked against it.
+    pub fn create_counter(self: &Arc<Self>) -> Arc<Self> {
+        Arc::new(Self { is_counter: true, ..Self::create_budget(self.name, usize::MAX, Some(self)) })
+    }
+
+    fn create_budget(name: &'static str, limit: usize, parent: Option<&Arc<Self>>) -> Self {
+        Self {
             name,
             limit,
             used: AtomicUsize::new(0),
             refusal_count: AtomicUsize::new(0),
             parent: parent.cloned(),
-            uploads: UploadList::default(),
-        })
+            is_counter: false,
+            evictor: OnceLock::new(),
+        }
     }
 
     fn list_levels(&self) -> impl Iterator<Item = &Self> {
-        std::iter::once(self).chain(self.parent.as_deref())
+        std::iter::successors(Some(self), |level| level.parent.as_deref())
     }
 
     pub fn get_limit(&self) -> usize {
@@ -69,9 +80,12 @@ impl Budget {
     }
 
     /// Fails unless `amount` more fits within `percent` of the limit, and of the part of the parent's limit that is
-    /// open to this client, if need be by evicting larger clients' uploads.
+    /// open to this client, if need be by evicting larger clients' requests.
     /// Concurrent callers may overshoot by one charge per thread.
     pub fn check_capacity(&self, amount: usize, percent: usize) -> Result<(), ApiError> {
+        if let Some(parent) = self.parent.as_ref().filter(|_| self.is_counter) {
+            return parent.check_capacity(amount, percent);
+        }
         let (used, apply_percent) =
             (self.get_used() + amount, |limit: usize| limit.saturating_mul(percent) / 100);
         if used > apply_percent(self.limit) {
@@ -84,20 +98,26 @@ impl Budget {
             apply_percent(self.get_unreserved_limit(parent))
         };
         let total = parent.get_used() + amount;
-        // An evicted upload stays charged until its handler has run, so the whole limit still applies.
-        let try_evict_uploads = || {
-            let error = ApiError::at_limit(parent.name, parent.limit);
-            total <= parent.limit && parent.uploads.try_evict_uploads(total - open_limit, used, &error)
+        // An evicted request stays charged until it has ended, so the whole limit still applies.
+        let try_evict_requests = |evictor: &Evictor| {
+            let create_error = || ApiError::at_limit(parent.name, parent.limit);
+            total <= parent.limit && evictor.try_evict_requests(total - open_limit, used, create_error)
         };
-        if total > open_limit && !try_evict_uploads() {
+        if total > open_limit && !parent.evictor.get().is_some_and(|evictor| try_evict_requests(evictor)) {
             return Err(parent.record_refusal());
         }
         Ok(())
     }
 
-    /// Lets other clients' checks evict `upload`.
-    pub fn register_upload(&self, upload: &Arc<Upload>) {
-        self.parent.iter().for_each(|parent| parent.uploads.register_upload(upload));
+    /// Lets other clients' checks of the shared limit evict `request`.
+    pub fn register_request(&self, request: &Arc<RequestControl>) {
+        let shared = self.list_levels().last().unwrap_or(self);
+        shared.evictor.get_or_init(Box::default).requests.register_request(request);
+    }
+
+    /// Identifies the client of a counter.
+    pub fn get_parent_address(&self) -> Option<*const Self> {
+        self.parent.as_ref().map(Arc::as_ptr)
     }
 
     /// A configuration that gives one client more than the unreserved part takes precedence.

@@ -16,8 +16,8 @@ use futures_util::task::AtomicWaker;
 use tokio::time::Instant;
 
 use super::{
-    config::ApiConfig, error::ApiError, quota::ClientQuota, role::ClientRole, unsent::UnsentResponses,
-    upload::UploadList,
+    config::ApiConfig, error::ApiError, eviction::RequestList, quota::ClientQuota, role::ClientRole,
+    unsent::UnsentResponses,
 };
 use crate::mutex::lock;
 
@@ -83,8 +83,10 @@ pub struct Connection {
     /// Whether a request uses the overhead that `CONNECTION_BYTES` includes.
     pub is_prepaid_request_active: AtomicBool,
     /// Streams whose request body waits in the HTTP library until the client takes their responses.
-    pub unread_body_count: Arc<AtomicUsize>,
-    pub streamed_uploads: UploadList,
+    pub unread_body_count: AtomicUsize,
+    /// The bidirectional calls.
+    pub streams: RequestList,
+    pub evicted_requests: RequestList,
     /// Since when no byte has been read for lack of capacity.
     pub read_paused_at: Mutex<Option<Instant>>,
     pub has_subscribed: AtomicBool,
@@ -124,8 +126,9 @@ impl Connection {
             }),
             unsent_responses: UnsentResponses::default(),
             is_prepaid_request_active: AtomicBool::default(),
-            unread_body_count: Arc::default(),
-            streamed_uploads: UploadList::default(),
+            unread_body_count: AtomicUsize::default(),
+            streams: RequestList::default(),
+            evicted_requests: RequestList::default(),
             read_paused_at: Mutex::default(),
             has_subscribed: AtomicBool::default(),
             has_submitted: AtomicBool::default(),
@@ -196,22 +199,21 @@ impl Connection {
             return;
         }
         let error = ApiError::at_limit("client_max_in_flight_bytes", self.client.http2_bytes.get_limit());
-        for upload in self.streamed_uploads.list_uploads().iter().filter(|upload| upload.is_unread()) {
-            upload.fail_upload(&error);
-            upload.take_body();
-        }
+        self.streams.list_requests().iter().for_each(|stream| stream.discard_unread_body(&error));
     }
 
     /// Applies the timeouts. The wall clock can be set, so the certificate's expiry is compared on each call too.
     pub fn handle_sweep(&self, now: Instant, unix_ms: u64, config: &ApiConfig) {
         self.unsent_responses.cancel_blocking_responses(now, config);
         self.end_blocking_uploads(now, config);
+        let holds_evicted_response =
+            self.evicted_requests.list_requests().iter().any(|request| request.is_response_overdue(now));
         let mut activity = lock(&self.activity);
         let is_due = activity.find_deadline(config, self.refusal.get().is_some()).is_some_and(|at| at <= now);
         let can_drain =
             activity.phase == Phase::Open && activity.unsent_chunk_count == 0 && self.is_http2.load(Relaxed);
         // A certificate is valid until the end of its last second.
-        if unix_ms / 1000 > self.expires_at_ms / 1000 || (is_due && !can_drain) {
+        if unix_ms / 1000 > self.expires_at_ms / 1000 || (is_due && !can_drain) || holds_evicted_response {
             activity.enter_phase(Phase::Closed, now);
         } else if is_due {
             activity.enter_phase(Phase::Draining, now);

@@ -152,12 +152,23 @@ impl Router {
                 );
             }
         };
-        let (router, request) =
-            (self.clone(), Request::from_parts(head, RequestBody::new(body, &mut active_request, timeout)));
+        let body = RequestBody::new(body, &mut active_request, is_write(&head, is_grpc), timeout);
+        let (router, control, request) =
+            (self.clone(), body.control.clone(), Request::from_parts(head, body));
         let handle_request = async move {
-            let response = match is_grpc {
-                true => router.grpc.handle_request(client, request).await,
-                false => json::handle_request(&router.api, &client, role, request).await,
+            let call_handler = async {
+                match is_grpc {
+                    true => router.grpc.handle_request(client, request).await,
+                    false => json::handle_request(&router.api, &client, role, request).await,
+                }
+            };
+            let response = tokio::select! {
+                biased;
+                response = call_handler => response,
+                error = std::future::poll_fn(|context| control.poll_eviction(context)) => match is_grpc {
+                    true => tonic::Status::from(error).into_http(),
+                    false => json::create_error_response(&error),
+                },
             };
             ResponseBody::wrap_response(response, active_request)
         };

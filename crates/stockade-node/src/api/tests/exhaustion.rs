@@ -113,6 +113,66 @@ async fn nearly_complete_batches_of_four_addresses_do_not_exclude_a_large_messag
     server.create_stub().submit(submission).await.unwrap();
 }
 
+/// Each stream has declared a large batch, and its handler is not polled, so only closing its connection releases that.
+#[tokio::test]
+async fn unread_streams_of_two_addresses_do_not_exclude_large_messages() {
+    let config = ApiConfig { request_timeout_ms: 600_000, send_timeout_ms: 600_000, ..ApiConfig::default() };
+    let server = TestServer::start(config);
+    let mut clients = Vec::new();
+    server.lock_replica().is_delivering = false;
+    for (tag, host) in [2, 3].repeat(8).into_iter().enumerate() {
+        let mut client = RawClient::connect(&server, host).await;
+        client.open_stream(1).await;
+        let submission = proto::Submission {
+            nonce: Some(vec![tag as u8].into()),
+            expires_at_ms: Some(LATE_EXPIRY_MS),
+            ..Default::default()
+        };
+        client.send_submission(1, submission).await;
+        client.send_frame(DATA, 0, 1, &[&[0], &1_100_000u32.to_be_bytes()[..], &[0]].concat()).await;
+        client.wait_for_ping().await;
+        clients.push(client);
+    }
+    wait_until(|| server.lock_replica().admitted.len() == 16).await;
+    server.lock_replica().deliver_block(true);
+    server.lock_replica().is_delivering = true;
+    for byte in 0..20 {
+        let submission = proto::Submission { payload: vec![byte; 2_000_000].into(), ..Default::default() };
+        server.create_stub().submit(submission).await.unwrap();
+    }
+    let wait_for_closure = |mut client: RawClient| {
+        Box::pin(async move { tokio::io::copy(&mut client.0, &mut tokio::io::sink()).await })
+    };
+    let _ = futures_util::future::select_all(clients.into_iter().map(wait_for_closure)).await;
+}
+
+#[tokio::test]
+async fn waiting_reads_of_two_addresses_do_not_exclude_a_large_message() {
+    let server = TestServer::start(ApiConfig::default());
+    let mut watches = Vec::new();
+    for host in [2, 3].repeat(2) {
+        let endpoint = Endpoint::from_shared(format!("http://{}", server.address)).unwrap();
+        let channel = endpoint.local_address(Some([127, 0, 0, host].into())).connect_lazy();
+        let mut client = tonic_health::pb::health_client::HealthClient::new(channel);
+        for _ in 0..700 {
+            watches.extend(client.watch(tonic_health::pb::HealthCheckRequest::default()).await);
+        }
+    }
+    let submission = proto::Submission { payload: vec![0; 2_000_000].into(), ..Default::default() };
+    server.create_stub().submit(submission).await.unwrap();
+    let read_error = |watch: tonic::Response<tonic::Streaming<_>>| async move {
+        let mut stream = watch.into_inner();
+        loop {
+            if let Err(status) = stream.message().await.map(Option::unwrap) {
+                return status;
+            }
+        }
+    };
+    let mut errors = futures_util::stream::FuturesUnordered::from_iter(watches.into_iter().map(read_error));
+    let status = futures_util::StreamExt::next(&mut errors).await.unwrap();
+    assert_eq!(status.code(), tonic::Code::ResourceExhausted, "{status}");
+}
+
 const DATA: u8 = 0;
 const WINDOW_UPDATE: u8 = 8;
 
@@ -157,6 +217,10 @@ impl RawClient {
     /// Submits a message without a nonce, which is refused at once.
     async fn send_invalid_batch(&mut self, stream_id: u32, payload_bytes: usize) {
         let submission = proto::Submission { payload: vec![0; payload_bytes].into(), ..Default::default() };
+        self.send_submission(stream_id, submission).await;
+    }
+
+    async fn send_submission(&mut self, stream_id: u32, submission: proto::Submission) {
         let batch = prost::Message::encode_to_vec(&proto::SubmissionBatch { submissions: vec![submission] });
         let frame = [&[0], &(batch.len() as u32).to_be_bytes()[..], &batch].concat();
         self.send_frame(DATA, 0, stream_id, &frame).await;

@@ -175,7 +175,7 @@ impl Submissions {
         let message = Message::new(self.group_id, &nonce, expires_at_ms, payload.as_ref())?;
         drop(payload);
         let message_id = message.get_id();
-        let (session, mut replies) = Session::new(client.clone());
+        let (session, mut replies) = Session::new(client.clone(), client.in_flight_bytes.clone());
         self.submit_messages(&session, vec![(0, message)]);
         let mut error = match replies.recv().await.map(|(reply, _)| reply) {
             Some(Reply::Saved { proof, leaves }) => {
