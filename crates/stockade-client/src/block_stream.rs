@@ -165,7 +165,10 @@ impl BlockStream {
         let summary_count = proof.summaries.len();
         let proof = self.group.verify_proof(self.source, proof).await?;
         let first_height = proof.summaries[0].height;
-        self.proven_height = proof.summaries[summary_count - 1].height;
+        self.proven_height = match is_bug_planted("stream_follows_extended_proof") {
+            true => proof.certificate.block.height,
+            false => proof.summaries[summary_count - 1].height,
+        };
         if first_height != self.next_height || summary_count > MAX_STREAMED_PROOF_SUMMARIES {
             let cause = format!("its proof has {summary_count} summaries from height {first_height}");
             return Err(self.report_invalid(cause));

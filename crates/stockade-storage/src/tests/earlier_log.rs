@@ -116,13 +116,16 @@ fn prunes_prepended_blocks_without_the_main_log() {
 #[test]
 fn entry_of_a_pruned_block_is_no_damage_in_a_new_earlier_log() {
     let (history, directory) = (History::generate(3, 100), create_directory());
-    let config = create_config(directory.path(), &history);
+    let config = StorageConfig { segment_bytes: 16 << 20, ..create_config(directory.path(), &history) };
     prepend_blocks(&restore_snapshot(&config, &history, SNAPSHOT_HEIGHT), &history, 70).unwrap();
-    let fixture = restore_snapshot(&config, &history, 100);
+    let (fixture, index_path) = (restore_snapshot(&config, &history, 100), directory.path().join("heights"));
+    let entries = fs::read(&index_path).unwrap();
     fixture.writer.prune_below(101);
     fixture.sync_state(None).unwrap();
     assert!(fixture.writer.flush_items());
     drop(fixture);
+    // Pruning does not sync the hole in the index, so a power loss restores the entries.
+    fs::write(&index_path, entries).unwrap();
     prepend_blocks(&Fixture::open(&config).unwrap(), &history, SNAPSHOT_HEIGHT + 1).unwrap();
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!(
