@@ -82,6 +82,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Snapshots stay while they are in use](snapshot-pin.md) | |
 | [Summaries across a gap](gap-summaries.md) | |
 | [Filling a gap while the members prune it](racing-the-pruning.md) | |
+| [A follower shares the members' fetching](follower-sources.md) | |
+| [Pins at the end of an archive's range](gap-pins.md) | |
 | [A replay that does not gain on the group](slow-replay.md) | |
 | [Catch-up under a load of large messages](catch-up-rate.md) | |
 | [Services and certified snapshots](snapshots.md) | |
@@ -128,6 +130,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Followers](followers.md) | |
 | [Late members and silent connections](client-failover.md) | Continued by [client-copies](client-copies.md) |
 | [Copies for an avoided entry replica](client-copies.md) | |
+| [How a client knows that a block is recent](block-clock.md) | |
 | [Readiness and negative answers](health.md) | |
 | [Answers without a proof](negative-answers.md) | |
 | [The client's hedging and cost](client.md) | |
@@ -144,6 +147,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Restoring each Python snapshot before it is complete](restore-check.md) | |
 | [Finding results that other members contradict](contradicted-results.md) | |
 | [Withdrawing only the wrong results](suspended-results.md) | |
+| [Keeping what recomputes missed results](replay-pin.md) | |
+| [Digests of the kept results in the log](stated-digests.md) | |
 | [The cost of results](result-cost.md) | |
 | [Durability of results](result-durability.md) | Its last section is superseded by [kept-roots](kept-roots.md) |
 | [Roots of pruned results](kept-roots.md) | |
@@ -165,6 +170,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [The safety margin, and the copies of a disk](spare-votes.md) | |
 | [Telling that a host is too small](host-size.md) | |
 | [Setting up a fleet from a manifest](fleet-manifest.md) | |
+| [Four security limits that remain](security-limits-that-remain.md) | |
 
 ## Tests and code
 

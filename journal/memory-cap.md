@@ -80,3 +80,14 @@ The scenario still fails. It expects 3,000 messages/s from 30 s on, and its firs
 In a model tester's 40 minutes of `mixed_attack` with seven members, one RSS grew 1.12 times. A repeat of 16 minutes, with `slow_reader` again from half time, showed no growth:
 the five honest replicas peaked at 79 to 85 MiB in the second quarter, and at 71 to 75 in the last. One replica's peaks of consecutive two minutes differed by over 20%, so the
 limit of 1.10 is within that noise. The shorter run does not exclude a slow leak.
+
+A run of 70 minutes at `5c69f9f2` had 13 members that kept 70 s, and 2,000 messages/s. It was invalid for its latencies, at 36% CPU pressure. The table has the highest RSS of any honest member, sampled every 14 s.
+
+| Minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 | 60 to 70 |
+|---|---|---|---|---|---|---|---|
+| Median, MiB | 122 | 125 | 123 | 130 | 135 | 140 | 135 |
+| Lowest | 31 | 118 | 117 | 116 | 129 | 129 | 129 |
+| Highest | 142 | 139 | 134 | 148 | 148 | 145 | 145 |
+
+RSS was level for 34 minutes, rose by about 13 MiB within six in which the machine was slow, and was level for the last 30. So it does not grow with the time or the 8.4 million messages.
+That fits buffers that keep their largest size, but no heap profile was taken. One replica missed the limit of 1.10 by 39 kB.
