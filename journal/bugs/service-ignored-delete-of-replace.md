@@ -42,7 +42,7 @@ The scan also covers a table that is renamed after its trigger was dropped, and 
 Cost: two function calls per updated or deleted row of a guarded table. An UPDATE whose own trigger or foreign key action runs an ignored delete in that table is refused too, although it corrupts nothing.
 Tests: `test_replace_guard.py`. The earlier guard fails 3 of its 100 random histories; the current one passed those and 1,100 more. The tester's four cases pass on real processes.
 
-**Open.** Finding a corrupting message took one scan per earlier message of its block. The messages before the block's first schema change or unguarded table are now skipped; a bisection of the others was not attempted.
+**Open.** Finding a corrupting message took one scan per earlier message of its block. The messages before the block's first schema change or unguarded table are now skipped; a bisection of the others would change results, since it misses a corruption that a later message removes, and a replay would then diverge.
 Test: `test_block_with_a_corrupting_message_does_not_scan_the_table_per_message`.
 A replay rejects a corrupting UPDATE that 66b9789 applied, and diverges. The log does not say which release applied a block, and accepting the UPDATE would corrupt the index again.
 Test: `test_replay_has_the_rows_of_a_corrupting_update_that_the_previous_release_applied`.

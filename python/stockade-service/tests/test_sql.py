@@ -955,7 +955,8 @@ HASHES_UNCHANGED_ROWS = pytest.mark.xfail(strict=True, raises=AssertionError, re
         "CREATE TEMP TRIGGER audit AFTER UPDATE ON items BEGIN SELECT 1; END\nUPDATE items SET value = 4",
         "UPDATE items SET value = value + 1",
         pytest.param(GUARD_TRIGGER.format("RAISE(IGNORE)"), marks=HASHES_UNCHANGED_ROWS),
-        pytest.param("SAVEPOINT bulk\nUPDATE items SET value = 0\nROLLBACK TO bulk", marks=HASHES_UNCHANGED_ROWS),
+        "SAVEPOINT bulk\nUPDATE items SET value = 0\nROLLBACK TO bulk",
+        'SAVEPOINT "Bulk"\nSAVEPOINT inner\nDELETE FROM items\nRELEASE inner\nROLLBACK TRANSACTION TO SAVEPOINT bulk;',
     ],
 )
 def test_message_with_a_result_hashes_only_its_changed_rows(tmp_path, hashed_rows, script):
@@ -964,6 +965,15 @@ def test_message_with_a_result_hashes_only_its_changed_rows(tmp_path, hashed_row
     apply_statements(state, 1, f"{script}\nUPDATE items SET value = 2 WHERE key = 1")
     assert sorted(hashed_rows) == [b'["items", 1, 1]', b'["items", 1, 2]']
     check_copies(tmp_path, service, state, 1)
+
+
+@pytest.mark.parametrize("statement", ["SAVEPOINT step", "SAVEPOINT /* inner */ STEP", "SAVEPOINT[step]"])
+def test_rollback_to_an_inner_savepoint_of_the_same_name_keeps_the_earlier_keys(tmp_path, statement):
+    state = State(ConflictIgnorer(CHECKED_SCHEMA), tmp_path / "state")
+    with state._open_transaction() as database, database.restrict_to_service():
+        for line in ("SAVEPOINT step", "UPDATE items SET value = 0 WHERE key = 1", statement, "ROLLBACK TO step"):
+            database.execute(line)
+        assert database.count_attempted_keys() == {"items": 1}
 
 
 def test_update_keeps_the_table_intact_if_a_trigger_ignores_the_delete_of_a_replace(tmp_path):

@@ -30,6 +30,12 @@ DIGEST_TRIGGER_PREFIX = "stockade "
 # Also matches any RAISE with a comment before its first argument.
 RAISE_IGNORE_PATTERN = re.compile(r"raise\W*(ignore|--|/\*)", re.IGNORECASE)
 FAIL_PATTERN = re.compile(r"\bfail\b", re.IGNORECASE)
+SAVEPOINT_KEYWORD_PATTERN = re.compile("savepoint|release|rollback", re.IGNORECASE)
+# The groups are the verb and the name. It omits comments, and names that need their quotes.
+SAVEPOINT_STATEMENT_PATTERN = re.compile(
+    r"""\s*(savepoint|release|rollback)(?:\s+(?:transaction|to|savepoint))*\s+["'`[]?(\w+)["'`\]]?[\s;]*""",
+    re.IGNORECASE | re.ASCII,
+)
 # Like a constraint, and unlike a disk, endless recursion fails on every replica. It has no error code of its own.
 TRIGGER_DEPTH_ERROR = "too many levels of trigger recursion"
 # The text of the same error in SQLite 3.54.
@@ -73,6 +79,8 @@ READ_PRAGMAS = {
     "table_list",
     "table_xinfo",
 }
+# A name, and the result of `count_attempted_keys` at its creation.
+Savepoint = tuple[str, dict[str, int]]
 
 
 def quote_name(name: str, quote: str = '"') -> str:
@@ -140,6 +148,8 @@ class Connection(sqlite3.Connection):
         self.has_refused_write = False
         # The encoded keys that the digest's BEFORE triggers have logged in this transaction, by table and in order.
         self.attempted_keys: dict[str, dict[bytes, None]] = {}
+        # The newest savepoints of the service, from the oldest of them.
+        self._savepoints: list[Savepoint] = []
         # Counts the calls of `run_in_transaction`, which a user-defined function can nest.
         self._call_count = 0
         # The tables on which the running message has created a trigger.
@@ -209,6 +219,7 @@ class Connection(sqlite3.Connection):
         self._refusal, self.rollback_cause, self.has_refused_write = None, None, False
         self.text_factory, self._block_depth = self._service_text_factory, 0
         self.delete_trackers.clear()
+        self._savepoints.clear()
         try:
             yield
         except sqlite3.Error as error:
@@ -343,8 +354,14 @@ class Connection(sqlite3.Connection):
             kind != "trigger" and RAISE_IGNORE_PATTERN.search(text) for kind, text in self._read_definitions()
         )
         outer_trackers, self.delete_trackers = self.delete_trackers, defaultdict(DeleteTracker)
+        # A statement that fails or is not recognized may have changed the savepoints, so they are then forgotten.
+        savepoints, match = self._savepoints, None
+        if SAVEPOINT_KEYWORD_PATTERN.search(statement):
+            self._savepoints, match = [], SAVEPOINT_STATEMENT_PATTERN.fullmatch(statement)
         try:
             method(*arguments)
+            if match and method.__name__ == "execute":
+                self._savepoints = self._track_savepoint(savepoints, match[1].lower(), match[2].lower())
         except sqlite3.Error as error:
             if isinstance(error, sqlite3.OperationalError) and str(error) == NEWER_TRIGGER_DEPTH_ERROR:
                 error.args = (TRIGGER_DEPTH_ERROR,)
@@ -367,6 +384,19 @@ class Connection(sqlite3.Connection):
             if self._trigger_tables and (may_ignore_indirectly or RAISE_IGNORE_PATTERN.search(statement)):
                 self._mark_unlogged_tables()
                 self.unguarded_tables |= self._trigger_tables
+
+    def _track_savepoint(self, savepoints: list[Savepoint], verb: str, name: str) -> list[Savepoint]:
+        """Return `savepoints` after a statement with `verb`, and remove the keys of the writes that it has undone."""
+        if verb == "savepoint":
+            savepoints.append((name, self.count_attempted_keys()))
+            return savepoints
+        while savepoints and savepoints[-1][0] != name:
+            savepoints.pop()
+        if savepoints and verb == "rollback":
+            self.truncate_attempted_keys(savepoints[-1][1])
+        elif savepoints:
+            savepoints.pop()
+        return savepoints
 
     def _flush_delete_trackers(self) -> None:
         while self.delete_trackers:
