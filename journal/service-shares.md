@@ -82,3 +82,43 @@ No message of those overloads timed out.
 - **A hostile leader** orders filler for about a second before it is replaced, which at 20 times the services' rate caused a lag of 18.8 s. It can also stay just within the rate of the fastest honest service,
   since a correct leader may have been told that a quorum is that fast. Refusing votes instead would be a safety rule whose input differs between the members.
 - The leader orders a batch of up to 240 messages even if it exceeds its owner's share by itself. By calculation, 13 fillers can thus cause 8 s of lag once a message takes 2.5 ms.
+
+## Second round
+
+[Hung services](bugs/unresponsive-services-lower-the-rate.md), [a leader's filler](bugs/leader-filler-makes-services-lag.md) and [sudden load](bugs/sudden-load-exceeds-the-services-estimate.md) replace the items above on a hostile leader and on a step of the load.
+
+| Question | Option | Outcome |
+|---|---|---|
+| A hung service | It states no limit after a timeout | Filler has no limit during a costly block |
+| | It takes the fastest running service's rate | One liar lifts the limit during a costly block |
+| | It takes the `f + 1`-th fastest running service's rate | **Chosen** |
+| The tolerated rate | The `q`-th lowest group rate | Can be below a correct leader's rate |
+| | A third stated rate between the service's and the group's | **Chosen.** The unit test now also bounds it by the `f + 1`-th slowest correct service |
+| Enforcement | An earlier suspicion | One block can hold minutes of work |
+| | No commit vote | A prepared block is proposed again in the next view |
+| | No prepare vote | **Chosen.** It only delays a block, like the check of its timestamp, so safety does not depend on it |
+| A step of the load | Trust no estimate from small blocks | Filler after a light load has no limit |
+| | Defer every excess | A standing queue adds its length to each receipt under overload |
+| | Defer the first 2 s of a shortage | **Chosen** |
+
+The tighter rate at the leader first raised the longest receipt of `overloaded_members_keep_a_leader_that_is_told_another_capacity` to 10.9 s, since members admitted more than the leader orders at once, and the rate then fell.
+Counting proposed blocks in a member's share gave 5.4 s. Limiting its unordered messages to 1.5 instead of 2 waits then gave less than 5 s.
+
+| Simulated case | Longest lag before | After |
+|---|---|---|
+| The leader's filler at 20 times the services' rate | 18.8 s | 5.1 s |
+| The leader's filler beside a stopped service | Over 8 s | 4.6 s |
+| The leader's filler within the fastest service's rate | Over 8 s | 4.4 s |
+| A burst before the first message | Over 8 s | 2.3 s |
+| Simultaneous bursts at 13 members | 3.5 s | 3.0 s |
+
+| Four real processes, one run each | Before | After |
+|---|---|---|
+| Two services get SIGSTOP, beside 200 messages/s | 52% refused after 8 s | None |
+| Two services are killed after a block of 500 ms | 854 refused | None |
+| A step from 25 to 6,000 messages/s | 280 `busy` replies | None |
+| Ledgers that first start with 3 million accounts, 20 messages/s for 40 s | Not run | Always `current`, receipts within 0.11 s |
+
+**Costly filler stays open.** A group that sustains a rate has ordered at least that rate times its feedback delay before it learns of a new cost. A member can use the whole rate with cheap messages and then send costly ones,
+so the lag is at least the cost ratio times that delay: 10 s for a ratio of 20 and 0.5 s. A slower start helps only against filler that is costly from its first message, and would slow honest steps, so it was not built.
+The bound needs a cost that is known before ordering, which the service interface does not have.

@@ -534,3 +534,19 @@ fn sudden_filler_of_a_leader_leaves_the_services_current() {
 fn filler_of_a_leader_within_the_rate_of_the_fastest_service_leaves_the_others_current() {
     run_filler_of_leader(&[0, 1_000, 4_000, 4_000], 800).0.assert_current_services(2);
 }
+
+/// Each header states the bytes of hundreds of small messages, which would exceed the share.
+#[test]
+fn block_of_few_long_messages_is_prepared_once_its_body_has_arrived() {
+    let mut group = ServiceGroup::start(&[20_000; 7], claim_no_service);
+    let load = Load { entry: 1, messages_per_s: 45, payload_bytes: MAX_INLINE_MESSAGE_BYTES - 1_000 };
+    group.assert_harmless_filler(&[vec![load]], 7);
+}
+
+#[test]
+fn sudden_filler_of_a_leader_and_a_second_member_leaves_the_services_current() {
+    let mut group = ServiceGroup::start(&[0, 5_000, 5_000, 5_000, 5_000, 5_000, 0], claim_no_service);
+    let outcome = group.run_loads(&[create_loads(1..6, 5), create_loads([0, 6], 4_000)].concat(), 15);
+    outcome.assert_current_services(5);
+    assert_eq!(outcome.refused_count, 0, "{outcome:?}");
+}
