@@ -3,7 +3,7 @@
 //! Rationale: such a host handles its frames in their order, so whatever the leader adds only lengthens its queue. A backlog
 //! that stays with its owners costs that host nothing, and their admission control refuses the excess.
 //! Invariants:
-//! - The rate falls only while the hosts set the pace and a quorum's commits are late. `f` members cause neither.
+//! - The rate falls only while the hosts set the pace and a quorum's commits have been late for seconds. `f` members cause neither.
 //! - A member's target is below the leader's, so the share that it checks is at most the one that a correct leader orders.
 //!   A leader can lower that share only by making most blocks late.
 //!
@@ -59,6 +59,8 @@ impl Share {
 pub(crate) struct Throttle {
     scheduled: Share,
     owed: Share,
+    /// When the first of the consecutive blocks that have missed the leader's target became final.
+    late_since: Option<Instant>,
 }
 
 impl Throttle {
@@ -66,10 +68,14 @@ impl Throttle {
     pub fn record_final_block(&mut self, now: Instant, proposed_at: Instant, normal_commit_time: Duration) {
         let [target, owed_target] =
             [TARGET_COMMIT_RATIO, OWED_COMMIT_RATIO].map(|ratio| normal_commit_time.mul_f64(ratio));
-        // Smaller blocks save a host little. The leader then waits for it, and earns nothing in that time.
-        let min_share = MAX_INTERVAL_STRETCH.recip();
-        self.scheduled.record_final_block(now, proposed_at, target, min_share);
-        self.owed.record_final_block(now, proposed_at, owed_target, min_share * min_share);
+        self.late_since = (now - proposed_at > target).then(|| self.late_since.unwrap_or(now));
+        // A pause and the catch-up after it delay blocks of any size, and a lower rate would only prolong the backlog.
+        let is_lasting = self.late_since.is_some_and(|since| now - since >= 2 * MAX_HOST_ALLOWANCE);
+        if is_lasting || self.scheduled.get_value() < 1.0 {
+            // Smaller blocks save a host little. The leader then waits for it, and earns nothing in that time.
+            self.scheduled.record_final_block(now, proposed_at, target, 0.5);
+        }
+        self.owed.record_final_block(now, proposed_at, owed_target, MAX_INTERVAL_STRETCH.powi(-2));
     }
 
     /// Returns the share that this replica orders as the leader, or expects the leader to order.
@@ -111,10 +117,16 @@ mod tests {
     #[test]
     fn share_settles_at_the_target_without_oscillating_and_returns() {
         let mut throttle = Throttle::default();
-        let shares = run_blocks(&mut throttle, 40, |share| TARGET_COMMIT_RATIO * share / 0.5);
-        assert!(shares[15..].iter().all(|share| (share - 0.5).abs() < 0.02), "{shares:?}");
+        let shares = run_blocks(&mut throttle, 40, |share| TARGET_COMMIT_RATIO * share / 0.7);
+        assert!(shares[26..].iter().all(|share| (share - 0.7).abs() < 0.02), "{shares:?}");
         assert_eq!(run_blocks(&mut throttle, 30, |_| 0.5)[4], 1.0);
         assert_eq!(throttle.get_owed_share(), 1.0);
+    }
+
+    #[test]
+    fn delay_that_smaller_blocks_do_not_shorten_leaves_the_share_for_seconds_and_then_half_of_it() {
+        let shares = run_blocks(&mut Throttle::default(), 60, |_| 3.0 * TARGET_COMMIT_RATIO);
+        assert_eq!((shares[18], shares[59]), (1.0, 0.5), "{shares:?}");
     }
 
     #[test]

@@ -478,3 +478,21 @@ fn onset_of_filler_makes_no_long_body_while_the_hosts_set_the_pace() {
     let outcome = model.run_blocks(1, &create_zipf_rates(9, HONEST_RATE));
     assert!(outcome.max_block_bytes < 1_200_000, "{outcome:?}");
 }
+
+/// The hosts finalize nothing for 3 s, and the honest lanes then drain what has waited.
+#[test]
+fn backlog_of_a_stall_raises_no_limit_beside_filler() {
+    let honest_rates = vec![HONEST_RATE / 27; 27];
+    let mut model = start_loaded_model(&honest_rates);
+    for _ in 0..3 * BLOCKS_PER_S {
+        model.now = model.now + INTERVAL;
+        model.allocation.record_throttled_time(INTERVAL, &model.group.membership);
+    }
+    let draining_rates = Vec::from_iter(honest_rates.iter().map(|rate| 2 * rate));
+    let outcome = model.run_blocks(3 * BLOCKS_PER_S, &add_fillers(&draining_rates, FILLER_RATE));
+    assert!(model.allocation.limit_bytes_per_s < PROVISIONED_RATE, "{outcome:?}");
+    assert!(outcome.rates[27..].iter().sum::<u64>() < PROVISIONED_RATE / 4, "{outcome:?}");
+    // A load that lasts is no backlog.
+    model.run_blocks(10 * BLOCKS_PER_S, &draining_rates);
+    assert!(model.allocation.limit_bytes_per_s > PROVISIONED_RATE);
+}

@@ -2,7 +2,9 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use stockade_replica::wire::Frame;
+use stockade_replica::CatchUpRequest;
+use stockade_replica::wire::{Artifact, Frame};
+use stockade_types::HistoryRequest;
 
 use crate::script::*;
 
@@ -53,5 +55,28 @@ fn member_gets_slices_again_once_its_lag_is_short_or_stops_shrinking() -> TestRe
         simulation.run_for(Duration::from_millis(300))?;
         assert_eq!(slice_count.get() > 0, expected, "lag_blocks={lag_blocks}, duration_ms={duration_ms}");
     }
+    Ok(())
+}
+
+/// Host 3 gets proposals and slices, but no votes or certificates, so only history makes its blocks final.
+#[test]
+fn replay_fetches_no_batches_of_the_bodies_that_the_replica_holds() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(4))?;
+    simulation.set_message_rate(200.0);
+    let frames = FrameLog::install(&mut simulation, |_, receiver, frame| {
+        get_status_mut(frame).into_iter().filter(|_| receiver == 3).for_each(|status| status.votes.clear());
+        receiver != 3 || !is_certificate(frame)
+    });
+    let height = simulation.get_status(3).unwrap().height;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(3).unwrap().height > height + 50)?;
+    assert!(!frames.has_frame(|_, frame| {
+        matches!(
+            frame,
+            Frame::Request {
+                artifact: Artifact::CatchUp(CatchUpRequest::History(HistoryRequest::Batches { .. })),
+                ..
+            }
+        )
+    }));
     Ok(())
 }

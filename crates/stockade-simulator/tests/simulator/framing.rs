@@ -94,11 +94,11 @@ fn keeps_a_leader_whose_quorum_needs_a_distant_member() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
-fn keeps_a_leader_whose_quorum_needs_a_distant_member_beside_liars() {
-    let mut simulation = start_group_with_abstainers(true).unwrap();
-    simulation.run_for(Duration::from_secs(20)).unwrap();
+fn keeps_a_leader_whose_quorum_needs_a_distant_member_beside_liars() -> TestResult {
+    let mut simulation = start_group_with_abstainers(true)?;
+    simulation.run_for(Duration::from_secs(20))?;
     assert_eq!(get_highest_view(&simulation), 0, "an honest leader was replaced");
+    Ok(())
 }
 
 /// The colluders look like the victims of a leader whose own colluder is host 4, until `f + 1` leaders have failed.

@@ -19,6 +19,8 @@ struct Second {
     max_latency: Duration,
     /// Of the slow host, at the end of the second.
     queue_delay: Duration,
+    /// Of the leader, at the end of the second.
+    limit_bytes_per_s: u64,
 }
 
 /// Offers each message once. Asserts that every message gets
@@ -41,6 +43,7 @@ fn run_phases(phases: &[(usize, f64)]) -> Result<Vec<Second>, Violation> {
             simulation.run_for(STEP)?;
         }
         second.queue_delay = simulation.get_cpu_usage(SLOW_HOST).queue_delay;
+        second.limit_bytes_per_s = simulation.get_status(0).unwrap().limit_bytes_per_s.unwrap();
     }
     simulation.run_for(Duration::from_secs(8))?;
     let replies = simulation.take_replies();
@@ -75,6 +78,16 @@ fn no_message_is_refused_while_a_full_host_loses_60_percent_of_its_time_for_two_
     let seconds = run_phases(&[(6, 20.0), (2, 50.0), (6, 20.0)])?;
     assert!(seconds.iter().all(|second| second.refused_count == 0), "{seconds:?}");
     assert!(seconds[13].max_latency < Duration::from_millis(800), "{seconds:?}");
+    Ok(())
+}
+
+/// Filler would get what the limit leaves, although the host never finalizes the rate at which shedding otherwise starts.
+#[test]
+fn limit_falls_while_a_needed_host_is_late_and_stays_low_while_the_backlog_drains() -> TestResult {
+    let seconds = run_phases(&[(5, 20.0), (3, 65.0), (6, 20.0)])?;
+    assert!(seconds.iter().all(|second| second.refused_count == 0), "{seconds:?}");
+    let provisioned_rate = seconds[4].limit_bytes_per_s;
+    assert!(seconds[7..].iter().all(|second| second.limit_bytes_per_s < provisioned_rate), "{seconds:?}");
     Ok(())
 }
 

@@ -243,6 +243,17 @@ impl CatchUp {
         self.replay.history.as_mut()?.poll_block(&context.position)
     }
 
+    /// See [`HistoryFetcher::supply_bodies`].
+    pub fn supply_bodies<'a>(
+        &mut self,
+        context: &CatchUpContext,
+        bodies: impl Iterator<Item = (u64, &'a [std::sync::Arc<stockade_types::Batch>])>,
+    ) {
+        if let Some(history) = &mut self.replay.history {
+            history.supply_bodies(&context.position, bodies);
+        }
+    }
+
     /// See [`HistoryFetcher::reject_certificate`].
     pub fn reject_certificate(&mut self, context: &CatchUpContext) {
         self.replay.history.iter_mut().for_each(|history| history.reject_certificate(&context.position));

@@ -138,6 +138,20 @@ impl ChunkWindow {
         });
     }
 
+    /// Completes the entries of the block at `height` whose digest chains are in `batches`, which has one per lane.
+    pub fn supply_batches(&mut self, height: u64, batches: &[Arc<Batch>]) {
+        let first_index = self.entries.partition_point(|entry| entry.id.0 < height);
+        let entries = self.entries.range_mut(first_index..).take_while(|entry| entry.id.0 == height);
+        for entry in entries.filter(|entry| entry.batches.is_none()) {
+            let mut chains = batches.chunk_by(|first, second| first.header.lane == second.header.lane);
+            let is_entry = |chain: &&[Arc<Batch>]| {
+                chain.len() as u64 == entry.batch_count
+                    && chain.last().is_some_and(|tip| tip.digest == entry.tip_digest)
+            };
+            entry.batches = chains.find(is_entry).map(<[_]>::to_vec);
+        }
+    }
+
     pub fn get_needs(
         &mut self,
         position: &HistoryPosition,

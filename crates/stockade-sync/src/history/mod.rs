@@ -119,6 +119,17 @@ impl HistoryFetcher {
         }
     }
 
+    /// Takes the bodies that the replica already holds, each with its height, so that only their headers are fetched.
+    pub fn supply_bodies<'a>(
+        &mut self,
+        position: &HistoryPosition,
+        bodies: impl Iterator<Item = (u64, &'a [Arc<Batch>])>,
+    ) {
+        self.discard_delivered(position);
+        self.chunks.plan_entries(position, &self.headers);
+        bodies.for_each(|(height, batches)| self.chunks.supply_batches(height, batches));
+    }
+
     /// A member's successor does not attest the record that the member returned.
     pub fn reset_record(&mut self) {
         self.record_job = None;
