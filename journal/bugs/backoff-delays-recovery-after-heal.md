@@ -28,10 +28,9 @@ Seven real processes resumed with syncs of 1.2 s and a killed leader, as before.
 **Tests.** `recovers_within_30_seconds_from_f_stalling_leaders_after_failed_views`, `completes_a_view_change_that_takes_20_seconds_longer_than_measured` and
 `timeout_keeps_doubling_while_large_blocks_are_not_final`.
 
-## Open: a longer fault
+## A longer fault
 
-After seven failed views with seven members, the slack alone gives two hostile leaders over 30 s. Several MB of blocks that are not final also restore the long timeouts.
-`recovers_within_30_seconds_from_f_stalling_leaders_after_the_slack_has_grown` is expected to fail.
+After seven failed views with seven members, the slack alone gave two hostile leaders over 30 s. Several MB of blocks that were not final also restored the long timeouts.
 
 No rule on the existing frames bounds the recovery after faults of every length and also stays live when view changes take 30 s. In execution A, statuses are timely, and the other frames of each view take 30 s.
 To be live, the honest members must at some time T begin to wait 30 s for one leader. Execution B equals A until T, when the network heals and that leader, which is hostile, delays its own frames by 30 s.
@@ -41,3 +40,20 @@ Without such probes, a slower growth only exchanges the length of the fault that
 **Review.** A second model found this to be a trade-off, not an impossibility for the test's execution. The argument needs liveness in A, where small frames take 30 s beside timely statuses, and it fixes no T.
 The test fails eight views without pending bytes, so a slack that grows more slowly, or stops at `15 s / f` unless large blocks are pending, should pass it. Overdue batches are also existing frames that
 honest members exchange without the leader. Neither rule was built, because each lengthens a halt whose cause no status measures, or makes it permanent.
+
+**Second fix: one long view in `f`.** A grown timeout ends at `6.25 s / f`, or at what the measured delays need. Once `f + 1` leaders have failed, every `p`-th view is long, where `p` is the least number from `f` on that is
+coprime to the leader order's length. A long view gets what the other `f - 1` leave of 25 s, or an eighth of the time for which views have failed, if that is more. This replaces the limit of `15 s / f` and the rule for pending bytes.
+
+A fixed long view would have halted a group whose view changes exceed it: 21 s with 7 members, and about 8 s with 40. With the eighth, every group resumes, and the recovery exceeds 30 s only after views have failed
+for about 3 minutes with 7 members, or 1 minute with 40 (by calculation). It then takes about 17 s and an eighth of the fault at most, instead of up to 2 minutes per hostile leader.
+
+| Delay that no status measures | 4 members: s before, after | 7 | 13 | 22 |
+|---|---|---|---|---|
+| 2 s | 4, 4 | 4, 4 | 4, **9** | 7, **11** |
+| 8 s | 18, 17 | 39, 15 | 43, 21 | 49, 22 |
+| 20 s | 76, 45 | 65, 39 | 69, **176** | 74, **170** |
+
+With 4 members and 40 s, no view started within 300 s; by calculation one does after 320 s.
+
+**Tests.** `recovers_within_30_seconds_from_f_stalling_leaders_after_the_slack_has_grown` and `completes_a_view_change_that_takes_longer_than_the_promised_recovery`.
+`recovers_within_30_seconds_from_f_stalling_leaders_after_views_have_failed_for_five_minutes` is expected to fail, as the argument above requires of some fault.
