@@ -9,6 +9,7 @@
 //!   come, first served, and grow only while no large message waits.
 //! - The sparse lanes get the rest: the established ones first, and then the shortest queue. They may borrow [`MAX_LOAN`]
 //!   of the bulk rate, which the saved bytes or the backlogged lanes repay. The mean rate of all is therefore no higher.
+//! - Shedding does not shrink the reservations, whose sum then repays the loan. So the load that came first keeps its rate.
 //! - While more than `f` main lanes or a quorum of bulk lanes wait, nothing is lent, and only the established lanes go first.
 //! - The messages that have begun to travel fit [`MAX_ADVANCE_BYTES`], and backlogged lanes begin one only within half of that.
 //! - A large message that lacks space accumulates it. No other is ordered until the capacity's backlog has drained for
@@ -21,7 +22,7 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_types::{BULK_WINDOW_BYTES, Instant, LaneTip, MAX_MEMBERS, MemberSet};
 
 use super::{
-    allocation::{RESERVATION_DURATION, RESERVATION_FACTOR, ReservationPool, update_mean_rate},
+    allocation::{Allocation, RESERVATION_DURATION, RESERVATION_FACTOR, ReservationPool, update_mean_rate},
     budget::BlockConditions,
     cut::Cut,
 };
@@ -139,6 +140,12 @@ impl BulkScheduler {
         repaid_bytes
     }
 
+    /// Returns the bytes per second that the sparse lanes get in addition while load is shed.
+    pub fn get_kept_rate(&self, allocation: &Allocation) -> u64 {
+        let reserved_rate = self.reservations.rates.iter().sum::<f64>() as u64;
+        reserved_rate - allocation.scale_by_spare_cpu(reserved_rate)
+    }
+
     /// Adds the choices for the bulk lanes to `cut`. Returns the bytes of `budget` that are spent or repay the loan.
     pub fn choose_fragments(
         &mut self,
@@ -176,7 +183,8 @@ impl BulkScheduler {
         let is_contended = budget.is_main_lane_waiting || sparse.len() + backlogged.len() > 1;
         let max_bytes =
             if is_contended && !is_overloaded { budget.max_bytes.min(used_bytes + window_bytes) } else { 0 };
-        let max_loan_bytes = (bulk_rate * MAX_LOAN.as_secs()).min(2 * MAX_ADVANCE_BYTES);
+        let lent_rate = bulk_rate + self.get_kept_rate(conditions.allocation);
+        let max_loan_bytes = (lent_rate * MAX_LOAN.as_secs()).min(2 * MAX_ADVANCE_BYTES);
         let sparse_bytes = [max_loan_bytes / 4 * 3, max_loan_bytes].map(|loan_bytes| {
             let total_bytes = (budget.total_bytes + loan_bytes).saturating_sub(self.borrowed_bytes);
             total_bytes.min(max_bytes.max(budget.total_bytes)).saturating_sub(used_bytes)
@@ -268,7 +276,10 @@ impl BulkScheduler {
             needed_rates[index] = (RESERVATION_FACTOR * account.mean_rate).min(max_rate);
         }
         let (bulk_rate, thresholds) = (allocation.get_bulk_rate().max(1) as f64, membership.thresholds);
-        let pool_rate = (RESERVED_FRACTION * bulk_rate) as u64;
+        let kept_bytes = self.get_kept_rate(allocation) as f64 * elapsed.as_secs_f64();
+        self.borrowed_bytes = self.borrowed_bytes.saturating_sub(kept_bytes as u64);
+        let normal_rate = allocation.get_normal_bulk_rate(&membership.epoch.parameters);
+        let pool_rate = (RESERVED_FRACTION * normal_rate as f64) as u64;
         self.reservations.update_reservations(pool_rate, needed_rates, get_decay(RESERVATION_DURATION));
         for index in membership.members.iter().map(|member| member.to_index()) {
             let (account, equal_rate) =

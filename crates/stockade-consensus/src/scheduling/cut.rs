@@ -117,8 +117,9 @@ impl CutScheduler {
     /// Returns one choice per queue.
     pub fn choose_batches(&mut self, queues: &[LaneQueue], conditions: &BlockConditions) -> Vec<LaneChoice> {
         self.planner.saved_bytes -= self.bulk_scheduler.repay_loan(self.planner.saved_bytes);
-        let (budget, mut cut) =
-            (self.planner.plan_block(queues, conditions), self.start_cut(queues, conditions));
+        let kept_bulk_rate = self.bulk_scheduler.get_kept_rate(conditions.allocation);
+        let budget = self.planner.plan_block(queues, kept_bulk_rate, conditions);
+        let mut cut = self.start_cut(queues, conditions);
         for (index, &count) in budget.guaranteed_counts.iter().enumerate() {
             cut.try_order(index, count, 0);
         }

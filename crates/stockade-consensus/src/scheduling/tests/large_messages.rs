@@ -137,7 +137,6 @@ fn established_lane_keeps_its_rate_and_its_latency_beside_any_filler() {
 
 /// Shedding leaves a quarter of the bulk rate, which is less than the lane had before the filler.
 #[test]
-#[should_panic(expected = "an established lane lost its rate")]
 fn established_lane_keeps_its_rate_beside_filler_on_hosts_that_are_short_of_cpu() {
     let mut model = start_model(13);
     model.measure_large_messages([0; 20].into_iter(), Filler::None);
