@@ -1,10 +1,14 @@
 //! Delays of followers do not replace the leader, and do not cover its own. All times are simulated.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
+use stockade_gossip::{BodyId, CodedBody, Coding, Symbol, decode_body};
 use stockade_replica::wire::Frame;
-use stockade_simulator::{Config, Fault, HostId, Simulation, Violation};
-use stockade_types::Instant;
+use stockade_simulator::{
+    Config, Fault, HostId, Simulation, Violation,
+    adversaries::{Context, Outgoing, Strategy, StrategyFactory},
+};
+use stockade_types::{Channel, Instant};
 
 use crate::{leader_delays::*, script::*};
 
@@ -70,6 +74,82 @@ fn replaces_a_leader_that_makes_each_block_wait_for_distant_colluders() -> TestR
         assert!(duration.is_some(), "the leader stays: victims={victims:?}, delay_ms={delay_ms}");
     }
     Ok(())
+}
+
+/// From [`ONSET`] on, host `index + 1` gets a whole copy for `slots[index]` in place of its slice, and the other slices
+/// exempt `exempt_count` slots.
+#[derive(Clone)]
+struct ExceedExemptions {
+    slots: &'static [u8],
+    exempt_count: u8,
+    symbols: Vec<Symbol>,
+}
+
+impl Strategy for ExceedExemptions {
+    fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
+        match Frame::decode(outgoing.frame.clone()).unwrap() {
+            Frame::Symbol(symbol) if context.now.instant >= ONSET => self.symbols.push(symbol),
+            _ => context.send_frame(outgoing),
+        }
+    }
+
+    fn make_progress(&mut self, context: &mut Context) {
+        for symbols in std::mem::take(&mut self.symbols).chunk_by(|left, right| left.body == right.body) {
+            let BodyId { source, relay_count, link_profile, .. } = symbols[0].body;
+            let source_symbols = Vec::from_iter(symbols.iter().take(symbols[0].layout.source_count));
+            let parts = [decode_body(&source_symbols).unwrap()];
+            let encode = |coding| {
+                CodedBody::encode_as(source, relay_count.into(), link_profile, coding, &parts)
+                    .unwrap()
+                    .symbols
+            };
+            let slices = encode(Coding::Relayed { exempt_count: self.exempt_count });
+            for (index, slice) in slices.chunks(slices[0].layout.slice_length).enumerate() {
+                let copy = self.slots.get(index).map(|&slot| encode(Coding::Whole { slot }));
+                for symbol in copy.as_deref().unwrap_or(slice) {
+                    let (peer, frame) = (to_replica(index + 1), symbol.frame.clone());
+                    context.send_frame(Outgoing { peer, channel: Channel::Datagram, frame });
+                }
+            }
+        }
+    }
+}
+
+/// Returns for how long a leader with `strategy` stays. Its colluders, hosts 8 and 9, delay their slices, do not vote, and
+/// state a delay that raises the excused time to its limit. The `full_count` hosts after the leader's are full.
+fn measure_attack_beside_slow_relays(strategy: StrategyFactory, full_count: usize) -> Option<Duration> {
+    let mut config = create_wide_area_config(10);
+    let delayer = create_delayer(|_, frame| from_ms(170) * u32::from(is_body_frame(frame)));
+    config.adversaries.extend([(0, strategy), (8, delayer.clone()), (9, delayer)]);
+    (config.load.messages_per_s, config.load.payload_bytes) = (50.0, 8_000);
+    let mut simulation = Simulation::start(config).unwrap();
+    simulation.run_for(from_ms(2_000)).unwrap();
+    (1..=full_count).for_each(|host| simulation.report_cpu_wait(host, 0.9));
+    simulation.run_for(from_ms(3_000)).unwrap();
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        if let Some(status) = get_status_mut(frame).filter(|_| sender >= 8) {
+            status.position.processing_delay_ms = u8::MAX;
+            status.votes.clear();
+        }
+        true
+    });
+    measure_view_duration(&mut simulation, from_ms(4_000))
+}
+
+#[test]
+fn false_delays_of_colluders_excuse_no_leader_that_delays_slices() {
+    let delayer =
+        create_targeted_delayer(|_, host, frame| from_ms(170) * u32::from(is_slice(frame) && host < 4));
+    assert!(measure_attack_beside_slow_relays(delayer, 0).is_some());
+}
+
+/// The full hosts get their bodies in time and forward nothing, so the other members repair every body.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn replaces_a_leader_that_sends_more_whole_copies_than_its_slices_exempt() {
+    let strategy = ExceedExemptions { slots: &[0, 1, 0], exempt_count: 0, symbols: Vec::new() };
+    let duration = measure_attack_beside_slow_relays(Rc::new(move || Box::new(strategy.clone())), 3);
+    assert!(duration.is_some(), "the leader stays");
 }
 
 /// Starts a group whose hosts need 80 ms per block, and returns at [`PACED_ONSET`].
