@@ -41,11 +41,13 @@ Without such probes, a slower growth only exchanges the length of the fault that
 The test fails eight views without pending bytes, so a slack that grows more slowly, or stops at `15 s / f` unless large blocks are pending, should pass it. Overdue batches are also existing frames that
 honest members exchange without the leader. Neither rule was built, because each lengthens a halt whose cause no status measures, or makes it permanent.
 
-**Second fix: one long view in `f`.** A grown timeout ends at `6.25 s / f`, or at what the measured delays need. Once `f + 1` leaders have failed, every `p`-th view is long, where `p` is the least number from `f` on that is
-coprime to the leader order's length. A long view gets what the other `f - 1` leave of 25 s, or an eighth of the time for which views have failed, if that is more. This replaces the limit of `15 s / f` and the rule for pending bytes.
+**Second fix: one long view in `f`.** A grown timeout ends at `7.5 s / f`, or at what the measured delays need. Once `f + 1` leaders have failed, every `p`-th view is long, where `p` is the least number from `f` on that is
+coprime to the leader order's length. A long view gets what the other `f - 1` leave of 26 s, or an eighth of the time for which views have failed, if that is more. This replaces the limit of `15 s / f` and the rule for pending bytes.
 
 A fixed long view would have halted a group whose view changes exceed it: 21 s with 7 members, and about 8 s with 40. With the eighth, every group resumes, and the recovery exceeds 30 s only after views have failed
 for about 3 minutes with 7 members, or 1 minute with 40 (by calculation). It then takes about 17 s and an eighth of the fault at most, instead of up to 2 minutes per hostile leader.
+
+The table is of a build with 6.25 s and 25 s.
 
 | Delay that no status measures | 4 members: s before, after | 7 | 13 | 22 |
 |---|---|---|---|---|
