@@ -18,7 +18,7 @@ from stockade_client import (
     reads,
 )
 from stockade_client import stockade_pb2 as pb
-from stockade_client.failures import REPLICA_ERRORS
+from stockade_client.failures import REPLICA_ERRORS, ReplicaError, is_host_down
 from stockade_client.submission import ChunkSubmission
 
 
@@ -130,3 +130,8 @@ def test_chunks_leave_a_member_that_stays_below_the_hedge_delay(create_mocked_cl
     for _ in range(5):
         client.submit_messages([b"first", b"second"])
     assert len(delayed) < 6
+
+
+def test_gateway_error_of_a_proxy_counts_as_a_host_that_is_down():
+    errors = [ReplicaError("connection_lost", f"Received http2 header with status: {code}") for code in (502, 404)]
+    assert [is_host_down(error) for error in errors] == [True, False]

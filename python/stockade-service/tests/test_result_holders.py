@@ -44,6 +44,20 @@ def drain_disk(group, replica):
     return json.loads(process.stdout)
 
 
+def approve_learner(group):
+    """Make LEARNER replace ARCHIVE once it has caught up."""
+    # The API of learner 4 has the port after those of the members, which is the UDP port of replica 0.
+    key_path, addresses = group.directory / "learner.key", f"{group.get_address(0)},{group.get_address(LEARNER)}"
+    public_key = json.loads(run_command("keygen", "--json", "--output-file", key_path))["public_key"]
+    changes = ["--add-learner", f"{LEARNER},{public_key},{addresses}", "--remove", ARCHIVE]
+    proposal = run_command("member", "propose", "--json", "--config", group.get_config_path(0), *changes)
+    for replica in (1, 2):
+        run_command("member", "approve", "--config", group.get_config_path(replica), json.loads(proposal)["id"])
+    options = ["--key-file", key_path, "--output-directory", group.get_path(LEARNER, "")]
+    options += ["--group", group.group_file, "--settings-from", group.get_config_path(ARCHIVE)]
+    run_command("replica", "init", "--learner", *options)
+
+
 def test_results_below_many_gaps_are_copied_and_the_gaps_outlast_a_restart():
     with PruningGroup("--parameter", "block_interval_ms=5", "--set", "service.socket_path=service.sock") as group:
         group.service_source = SPARSE_PATCH + SERVICE
@@ -78,16 +92,7 @@ def test_learner_neither_denies_nor_drops_a_result_of_a_departing_archive_that_i
         index = group.save_result()["index"]
         group.write_until_pruned(range(ARCHIVE), index)
 
-        # The API of learner 4 has the port after those of the members, which is the UDP port of replica 0.
-        key_path, addresses = group.directory / "learner.key", f"{group.get_address(0)},{group.get_address(LEARNER)}"
-        public_key = json.loads(run_command("keygen", "--json", "--output-file", key_path))["public_key"]
-        changes = ["--add-learner", f"{LEARNER},{public_key},{addresses}", "--remove", ARCHIVE]
-        proposal = run_command("member", "propose", "--json", "--config", group.get_config_path(0), *changes)
-        for replica in (1, 2):
-            run_command("member", "approve", "--config", group.get_config_path(replica), json.loads(proposal)["id"])
-        options = ["--key-file", key_path, "--output-directory", group.get_path(LEARNER, "")]
-        options += ["--group", group.group_file, "--settings-from", group.get_config_path(ARCHIVE)]
-        run_command("replica", "init", "--learner", *options)
+        approve_learner(group)
         # This file keeps the learner from fetching the result before the archive stops.
         blocking_path = group.get_path(LEARNER, "data/results")
         # Beside the archive, its replay could end before its download. Its service would then compute the result.
@@ -200,3 +205,15 @@ def test_one_of_two_archives_is_discarded_only_while_the_other_supplies_its_resu
         process = subprocess.run([BINARY, "drain", "--discard-disk", *options], capture_output=True, text=True)
         is_repaired = any(path.parent.glob("*.inserted"))
         assert is_repaired or json.loads(process.stdout)["needed_results"][0][0] == index, process.stderr
+
+
+def test_only_archive_is_discarded_after_its_learner_has_replaced_it():
+    with create_pruning_group() as group:
+        remove_retention(group, ARCHIVE)
+        group.start_members()
+        group.write_until_pruned(range(ARCHIVE), group.save_result()["index"])
+        approve_learner(group)
+        group.start_replica(LEARNER)
+        group.start_service(LEARNER)
+        wait_until("the learner is promoted", lambda: group.get_status(0)["epoch"] == 1)
+        assert drain_disk(group, ARCHIVE)["needed_results"] == []

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use serde::{Serialize, de::DeserializeOwned};
-use stockade_client::Client;
+use stockade_client::{Client, ClientConfig};
 use stockade_node::{AdminRequest, DrainReport, HeldHistory, NodeConfig, call_admin_socket, read_key_file};
 use stockade_types::{GroupFile, HeightRanges, MemberSet, ReplicaId};
 
@@ -191,7 +191,17 @@ impl DrainCommand {
             result.read_holders = supplied.map(|(&holder, _)| holder).collect();
             result.sole_ranges = Some(list_sole_ranges(&history, histories.values()));
             let own_id = (membership.members - others).iter().next();
-            let copies = MemberCopies { client: &client, own_id, others, histories };
+            let epochs = client.get_epochs();
+            let own_address = (0..=membership.epoch.number).rev().find_map(|number| {
+                let members = &epochs.get_membership(number)?.epoch.members;
+                Some(members.iter().find(|member| member.public_key == public_key)?.api_address.clone())
+            });
+            let config = ClientConfig {
+                followers: Vec::from_iter(own_address),
+                ..self.arguments.tls.to_client_config()?
+            };
+            let own_client = &Client::new(epochs, config);
+            let copies = MemberCopies { client: &client, own_id, own_client, others, histories };
             let list_own_blocks =
                 |first_index| self.call_replica(AdminRequest::ListResults { first_index }).ok();
             result.needed_results =

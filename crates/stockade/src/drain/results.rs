@@ -33,6 +33,8 @@ pub struct MemberCopies<'a> {
     pub client: &'a Client,
     /// `None` if the replica is no longer a member.
     pub own_id: Option<ReplicaId>,
+    /// Its only follower is this replica's API, which it reaches also after a removal.
+    pub own_client: &'a Client,
     pub others: MemberSet,
     pub histories: &'a BTreeMap<ReplicaId, HeldHistory>,
 }
@@ -57,8 +59,7 @@ impl MemberCopies<'_> {
 
     /// Returns a digest of the results of each of `blocks` that `holder` supplies completely, until its first failure.
     async fn fetch_result_digests(
-        &self,
-        holder: ReplicaId,
+        (client, holder): (&Client, ReplicaId),
         blocks: &[&BlockHolding],
     ) -> BTreeMap<u64, Digest> {
         let (mut digests, mut remaining) = (BTreeMap::new(), blocks);
@@ -70,7 +71,7 @@ impl MemberCopies<'_> {
                 last_height: last.height,
                 first_position,
             };
-            let body = self.client.get_result_part(holder, request).await.unwrap_or_default();
+            let body = client.get_result_part(holder, request).await.unwrap_or_default();
             for (height, results) in borsh::from_slice::<Vec<(u64, Vec<Vec<u8>>)>>(&body).unwrap_or_default()
             {
                 let Some(index) = remaining.iter().position(|block| block.height == height) else { continue };
@@ -99,12 +100,14 @@ impl MemberCopies<'_> {
         archives: MemberSet,
         mut blocks: Vec<&BlockHolding>,
     ) -> HeightRanges {
-        let (mut heights, Some(own_id)) = (HeightRanges::default(), self.own_id) else {
+        let (mut heights, Some(own_source)) =
+            (HeightRanges::default(), self.own_client.list_followers().pop())
+        else {
             return HeightRanges::default();
         };
-        let own_digests = self.fetch_result_digests(own_id, &blocks).await;
+        let own_digests = Self::fetch_result_digests((self.own_client, own_source), &blocks).await;
         for archive in archives.iter() {
-            for (height, digest) in self.fetch_result_digests(archive, &blocks).await {
+            for (height, digest) in Self::fetch_result_digests((self.client, archive), &blocks).await {
                 if own_digests.get(&height) == Some(&digest) {
                     heights.insert_range(height..=height);
                 }

@@ -15,6 +15,8 @@ ERROR_CODE_NAMES = {value: name.removeprefix("ERROR_CODE_").lower() for name, va
 CONNECTION_CODES = ("unreachable", "connection_lost", "group_mismatch", "forbidden")
 # gRPC's texts for a call that never had a connection.
 UNREACHABLE_PREFIXES = ("failed to connect to all addresses", "DNS resolution failed", "errors resolving")
+# How grpcio describes the reply of a proxy whose replica is down.
+GATEWAY_FAILURE_TEXTS = tuple(f"http2 header with status: {status}" for status in (502, 503, 504))
 # gRPC's texts for a connection that the peer has accepted, and whose handshake has failed.
 HANDSHAKE_FAILURE_TEXTS = (
     "handshake failed",
@@ -54,7 +56,10 @@ def convert_error(error: Exception) -> ReplicaError:
 
 
 def is_host_down(error: ReplicaError) -> bool:
-    return error.code == "unreachable" and not any(text in str(error).lower() for text in HANDSHAKE_FAILURE_TEXTS)
+    description = str(error).lower()
+    if any(text in description for text in GATEWAY_FAILURE_TEXTS):
+        return True
+    return error.code == "unreachable" and not any(text in description for text in HANDSHAKE_FAILURE_TEXTS)
 
 
 def list_claimants(failures: Failures, code: str) -> set[int]:
