@@ -15,8 +15,11 @@ ERROR_CODE_NAMES = {value: name.removeprefix("ERROR_CODE_").lower() for name, va
 CONNECTION_CODES = ("unreachable", "connection_lost", "group_mismatch", "forbidden")
 # gRPC's texts for a call that never had a connection.
 UNREACHABLE_PREFIXES = ("failed to connect to all addresses", "DNS resolution failed", "errors resolving")
-# How grpcio describes the reply of a proxy whose replica is down.
-GATEWAY_FAILURE_TEXTS = tuple(f"http2 header with status: {status}" for status in (502, 503, 504))
+# How grpcio describes the reply of a proxy whose replica is down: by its status, or by its HTML body.
+GATEWAY_FAILURE_TEXTS = (
+    *(f"http2 header with status: {status}" for status in (502, 503, 504)),
+    "data frame with end_stream flag",
+)
 # gRPC's texts for a connection that the peer has accepted, and whose handshake has failed.
 HANDSHAKE_FAILURE_TEXTS = (
     "handshake failed",
