@@ -30,6 +30,12 @@ On slower hosts the release was worse.
 **The wrong guess was that a lower rate helps a late host.** Its delay is mostly a pause and the catch-up after it, which smaller blocks do not shorten. Any share below 1 also lowers what the lanes admit.
 In the simulator, a host with 5 to 10% of its core for 2 s cost 1,110 messages with a floor of a half, 282 with the higher target and unchanged admission, and none with a share of 1.
 A share that stays 1 lets a lasting overload time messages out, and its saved messages took 5.3 s. **So the share stays 1 for the first 4 s of late blocks, and then has a floor of a half.** That combination has no set.
+On four cores of a busy machine, at the value 12 and with 27,000 messages, single runs left these unsaved:
+
+| Member 5 has the value 19 | `0b23896e` | Before | After |
+|---|---|---|---|
+| For 3 s within the filler | 1,013 | 17,554; 2,377 | 0 |
+| For 4 s before it | **0** | 5,961 | 1,397 |
 
 ## What remains
 
