@@ -550,3 +550,16 @@ fn sudden_filler_of_a_leader_and_a_second_member_leaves_the_services_current() {
     outcome.assert_current_services(5);
     assert_eq!(outcome.refused_count, 0, "{outcome:?}");
 }
+
+/// A single running service cannot be told from a liar that floods the group during a costly block. The rate falls
+/// until the admitted messages are late.
+#[test]
+#[should_panic(expected = "host 0 answers Busy")]
+fn unresponsive_services_leave_the_rate_to_a_single_running_one() {
+    let mut group = ServiceGroup::start(&[100; 4], claim_no_service);
+    let unresponsive_services = group.services[1..].iter_mut().flatten();
+    unresponsive_services.for_each(|service| service.message_time = Duration::from_hours(1));
+    group.run_loads(&create_loads([0], 200), 15);
+    let outcome = group.run_loads(&create_loads([0], 200), 5);
+    assert_eq!(outcome.refused_count, 0, "the running service's member refuses messages: {outcome:?}");
+}
