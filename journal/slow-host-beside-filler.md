@@ -43,6 +43,14 @@ On four cores of a busy machine, at the value 12 and with 27,000 messages, singl
 - The leader's link to a host with a long queue delivered only a tenth to a third of the whole copies' bytes, so that host fetched its blocks from history.
 - Nothing was run on many hosts again.
 
+## Open: an honest overload can stay at the shed limit
+
+`overload_at_defaults` ran on four cores of a busy machine, so every run was invalid. From 5 to 10 s, `0b23896e` saved 55,000 and 52,000 messages/s, the code before these changes 12,000 to 36,000 in four runs,
+and the code after them 14,000 to 20,000 in four. In a traced run of the former, the pace reached 120 ms within a second, shedding began, and the limit stayed at 2.7 MB/s for the whole overload while 6 to 14 MB waited.
+Arrivals raise no limit at such a pace, and the median lane of that skewed load evidently stayed below an equal share. The release's pace rose more slowly, which probably let its limit rise first.
+
+No fix was tried. A backlog at most lanes also follows a stall beside filler, where the limit must not rise. The runs do not show whether holding the limit after late blocks makes this worse.
+
 ## Other leads on the changes for full hosts
 
 Simulated with 10 members. Two colluders delay their slices by 170 ms and do not vote.
