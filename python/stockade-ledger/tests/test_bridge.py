@@ -212,3 +212,34 @@ def test_recovery_of_the_source_replaces_its_abandoned_epochs_unless_retired_key
         export_amount(source, target, bob, 12)
         assert run_import(source, target, bob) == "imported 12"
         assert submit_epoch(abandoned_proof).endswith(b"does not start a later recovery")
+
+
+@pytest.mark.parametrize("later_index", [2, 5], ids=["below_the_statement", "above_the_statement"])
+def test_import_by_index_does_not_rely_on_a_statement_that_a_recovery_has_abandoned(groups, later_index):
+    source, target, alice, bob = groups
+    carol, backup = "03" * 32, source.directory / "backup"
+    for group in (source, target):
+        activate_version_3(group)
+    kept_index = export_amount(source, target, carol, 7)
+    assert run_import(source, target, carol) == "imported 7"
+    # The statement's block is final before the backup.
+    for replica in range(4):
+        source.wait_for_status(replica, message_count=2)
+    run_command("backup", "create", "--config", source.get_config_path(0), "--output-directory", backup)
+    export_amount(source, target, bob, 5)
+    assert run_import(source, target, bob) == "imported 5"
+
+    source.kill_processes()
+    recover_from_backup(source, backup, alice)
+    for replica in range(4):
+        source.wait_for_status(replica, is_ready=True)
+    run_command("group", "update", "--group", source.group_file)
+    for _ in range(later_index - 2):
+        assert run_import(source, target, carol, export_amount(source, target, carol, 1)) == "imported"
+    assert export_amount(source, target, bob, 12) == later_index
+    assert run_import(source, target, bob, later_index).endswith("without --index")
+    assert run_import(source, target, bob) == "imported 7"
+    assert run_import(source, target, bob, later_index).endswith("already imported")
+    assert run_import(source, target, bob, export_amount(source, target, bob, 4)) == "imported"
+    assert run_import(source, target, carol, kept_index).endswith("already imported")
+    assert read_balance(target, bob) == 16

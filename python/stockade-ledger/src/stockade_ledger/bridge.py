@@ -6,7 +6,8 @@ result here. The source's epochs are part of the state, so every replica verifie
 From `service_version` 3 on:
 - The source's statement of an export account's balance is imported too. That balance is the sum of its exports, so no
   export depends on the source's log. A recipient never gets more than the sum, in any order of the two kinds of import.
-- A recovery of the source replaces the epochs that it has abandoned.
+- A recovery of the source replaces the epochs that it has abandoned. It reuses indexes, so after it has abandoned a
+  recipient's imported statement, only another statement shows what is unpaid.
 """
 
 import hashlib
@@ -16,7 +17,7 @@ from functools import lru_cache
 from pathlib import Path
 
 import stockade_client
-from stockade_client import Group, StockadeError, verify_result
+from stockade_client import Group, ProvenResult, StockadeError, verify_result
 from stockade_client.codec import Decoder
 from stockade_service import Message, RejectionError
 
@@ -85,14 +86,16 @@ def create_import_totals(database: sqlite3.Connection, service_version: int) -> 
     if service_version < STATEMENT_VERSION:
         return False
     # `total` is what the recipient has got by imports. It includes every export below the source's index `end_index`.
+    # That is the index of the imported statement, whose block is at `end_height`, or NULL once it is abandoned.
     database.execute(
-        "CREATE TABLE import_totals (recipient BLOB PRIMARY KEY, total INTEGER, end_index INTEGER) WITHOUT ROWID"
+        "CREATE TABLE import_totals (recipient BLOB PRIMARY KEY, total INTEGER, end_index INTEGER, end_height INTEGER) "
+        "WITHOUT ROWID"
     )
-    database.execute("INSERT INTO import_totals SELECT ?, 0, 0 FROM imports LIMIT 1", (EARLIER_IMPORTS,))
+    database.execute("INSERT INTO import_totals SELECT ?, 0, 0, 0 FROM imports LIMIT 1", (EARLIER_IMPORTS,))
     return True
 
 
-def read_import_total(database: sqlite3.Connection, recipient: bytes) -> tuple[int, int] | None:
+def read_import_total(database: sqlite3.Connection, recipient: bytes) -> tuple[int, int | None] | None:
     """Return `total` and `end_index`, or `None` if an import from before the table may have paid `recipient`."""
     query = "SELECT total, end_index FROM import_totals WHERE recipient = ?"
     if row := database.execute(query, (recipient,)).fetchone():
@@ -135,21 +138,24 @@ class BridgedLedger(Ledger):
             if payload.startswith(BALANCE_IMPORT_PREFIX) and is_version_3:
                 return self._import_balance(database, message.group_id, payload.removeprefix(BALANCE_IMPORT_PREFIX))
             if payload.startswith(EPOCH_PREFIX):
-                return self._append_source_epoch(database, payload.removeprefix(EPOCH_PREFIX), is_version_3)
+                return self._append_source_epoch(database, payload.removeprefix(EPOCH_PREFIX), is_version_3, has_totals)
         except StockadeError as error:
             # The library's text can change with its release, and a result must not.
             raise RejectionError(INVALID_PROOF) from error
         if has_totals and len(payload) >= TRANSFER_FORMAT.size and not payload.startswith(STATEMENT_PREFIX):
             # An account that this transfer creates must not pass for one that an earlier import has paid.
             database.execute(
-                "INSERT OR IGNORE INTO import_totals SELECT ?1, 0, 0 FROM import_totals WHERE recipient = ?2 "
+                "INSERT OR IGNORE INTO import_totals SELECT ?1, 0, 0, 0 FROM import_totals WHERE recipient = ?2 "
                 "AND NOT EXISTS (SELECT 1 FROM accounts WHERE account = ?1)",
                 (Transfer(*TRANSFER_FORMAT.unpack_from(payload)).recipient, EARLIER_IMPORTS),
             )
         return super().apply_message(database, message)
 
-    def _append_source_epoch(self, database: sqlite3.Connection, proof: bytes, may_replace: bool) -> bytes:
+    def _append_source_epoch(
+        self, database: sqlite3.Connection, proof: bytes, may_replace: bool, has_totals: bool
+    ) -> bytes:
         proofs = read_epoch_proofs(database)
+        known_recovery = build_group(self._source_genesis, proofs).last_recovery
         try:
             number = build_group(self._source_genesis, (*proofs, proof)).get_newest_epoch().number
         except StockadeError:
@@ -158,6 +164,10 @@ class BridgedLedger(Ledger):
             number = self._verify_recovery(proofs, proof)
             database.execute("DELETE FROM source_epochs WHERE number >= ?", (number,))
         database.execute("INSERT OR IGNORE INTO source_epochs SELECT ?, ? WHERE ? > 0", (number, proof, number))
+        if has_totals and build_group(self._source_genesis, read_epoch_proofs(database)).last_recovery > known_recovery:
+            # The histories diverge at the recovery's block, or at the block that closed the first replaced epoch.
+            height = min(Decoder(entry).read_closing_header().height for entry in (proof, *proofs[number - 1 : number]))
+            database.execute("UPDATE import_totals SET end_index = NULL WHERE end_height >= ?", (height,))
         return b"source epoch %d" % number
 
     def _verify_recovery(self, known_proofs: tuple[bytes, ...], proof: bytes) -> int:
@@ -176,11 +186,10 @@ class BridgedLedger(Ledger):
 
     def _verify_source_result(
         self, database: sqlite3.Connection, message: stockade_client.Message, result: bytes, proof: bytes
-    ) -> int:
-        """Return the message's index in the source."""
+    ) -> ProvenResult:
         source = build_group(self._source_genesis, read_epoch_proofs(database))
         # The source may have retired keys in an epoch that nobody has submitted yet.
-        return verify_result(source, result, proof, message, needs_quorum=True).index
+        return verify_result(source, result, proof, message, needs_quorum=True)
 
     def _import_balance(self, database: sqlite3.Connection, group_id: bytes, body: bytes) -> bytes:
         if len(body) < (size := BALANCE_IMPORT_FORMAT.size):
@@ -188,16 +197,18 @@ class BridgedLedger(Ledger):
         recipient, balance, expires_at_ms, nonce = BALANCE_IMPORT_FORMAT.unpack_from(body)
         payload = STATEMENT_PREFIX + compute_export_account(group_id, recipient)
         statement = stockade_client.Message(payload, nonce, expires_at_ms)
-        index = self._verify_source_result(database, statement, STATEMENT_RESULT % balance, body[size:])
+        proven = self._verify_source_result(database, statement, STATEMENT_RESULT % balance, body[size:])
         if (imported := read_import_total(database, recipient)) is None:
             raise RejectionError(
                 "an import from before service_version 3 may have paid this recipient an unknown amount; "
                 "import its exports by index, and export to a new account"
             )
-        total, end_index = imported
+        total, _ = imported
         if balance <= total:
             raise RejectionError(f"the balance {balance} of the export account is already imported")
-        database.execute("REPLACE INTO import_totals VALUES (?, ?, ?)", (recipient, balance, max(index, end_index)))
+        database.execute(
+            "REPLACE INTO import_totals VALUES (?, ?, ?, ?)", (recipient, balance, proven.index, proven.height)
+        )
         credit_account(database, recipient, balance - total)
         return b"%s %d" % (IMPORTED, balance - total)
 
@@ -206,7 +217,7 @@ class BridgedLedger(Ledger):
             raise RejectionError(f"an import has at least {IMPORT_FORMAT.size} bytes after its prefix, not {len(body)}")
         recipient, expires_at_ms, nonce, payload = IMPORT_FORMAT.unpack_from(body)
         export = stockade_client.Message(payload, nonce, expires_at_ms)
-        index = self._verify_source_result(database, export, ACCEPTED, body[IMPORT_FORMAT.size :])
+        index = self._verify_source_result(database, export, ACCEPTED, body[IMPORT_FORMAT.size :]).index
         if len(payload) < TRANSFER_FORMAT.size:
             raise RejectionError(f"the proven message has {len(payload)} bytes, so it is not a transfer")
         transfer = Transfer(*TRANSFER_FORMAT.unpack_from(payload))
@@ -217,11 +228,18 @@ class BridgedLedger(Ledger):
         ).rowcount:
             raise RejectionError(f"sequence {transfer.sequence} of this sender is already imported")
         if has_totals and (imported := read_import_total(database, recipient)):
-            total, end_index = imported
+            _, end_index = imported
+            if end_index is None:
+                raise RejectionError(
+                    "a recovery of the source has abandoned this recipient's last imported balance, so an index does "
+                    "not show whether an export is paid; import the export account's balance, without --index"
+                )
             if index < end_index:
                 raise RejectionError(f"the export account's balance at index {end_index} is already imported")
             database.execute(
-                "REPLACE INTO import_totals VALUES (?, ?, ?)", (recipient, total + transfer.amount, end_index)
+                "INSERT INTO import_totals VALUES (?1, ?2, 0, 0) ON CONFLICT (recipient) "
+                "DO UPDATE SET total = total + ?2",
+                (recipient, transfer.amount),
             )
         credit_account(database, recipient, transfer.amount)
         return IMPORTED
