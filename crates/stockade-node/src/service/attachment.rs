@@ -107,8 +107,7 @@ impl Attachment {
             notifier.send_service_input(ServiceInput::ServiceDiverged { height, refuted_height });
         }
         let progress = Arc::new(Progress::new(&config.service, reader.get_final_height(), findings));
-        let replay_pin = ReplayPin::open(&config.data_directory, &progress)
-            .map_err(|(path, cause)| ServiceSetupError::Findings { path, cause })?;
+        let replay_pin = ReplayPin::open(&config.data_directory, &progress)?;
         // Before its first block, the service needs to know which snapshots are certified, and which are required.
         progress.set_paused(true);
         notifier.send_notification(Notification::Service(ServiceNotification::Attached));

@@ -72,6 +72,12 @@ pub enum ServiceSetupError {
     ResultDirectory { path: PathBuf, cause: io::Error },
     #[error("cannot read {path}: {cause}; delete it, and reset the service's state")]
     Findings { path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot read {path}: {cause}. Repair it, or delete the whole directory {directory} to start. Without that directory, \
+         this member cannot recompute the results that it has missed, and they are lost unless another member has them \
+         or f + 1 others list them in missed_result_heights"
+    )]
+    MissedResults { path: PathBuf, directory: PathBuf, cause: io::Error },
     #[error("cannot write {path}: {cause}")]
     Marker { path: PathBuf, cause: io::Error },
     #[error(transparent)]

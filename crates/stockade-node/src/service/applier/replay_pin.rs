@@ -21,6 +21,7 @@ use stockade_types::{Digest, HeightRanges, is_bug_planted};
 
 use super::{Applier, IDLE_TIMEOUT, blocks::describe_store_failure};
 use crate::service::{
+    config::ServiceSetupError,
     findings::write_json,
     lock,
     progress::{MissedResults, Progress},
@@ -48,16 +49,21 @@ pub(in crate::service) struct ReplayPin {
 }
 
 impl ReplayPin {
-    /// Call it before the replica can prune. An error has the path that cannot be read.
-    pub fn open(data_directory: &Path, progress: &Progress) -> Result<Self, (PathBuf, io::Error)> {
+    /// Call it before the replica can prune.
+    pub fn open(data_directory: &Path, progress: &Progress) -> Result<Self, ServiceSetupError> {
         let directory = data_directory.join(DIRECTORY);
+        let create_error = |path, cause| ServiceSetupError::MissedResults {
+            path,
+            directory: data_directory.join(DIRECTORY),
+            cause,
+        };
         let mut pin = Self { directory, record: None, snapshot: None, next_check_at: Instant::now() };
         let path = pin.directory.join(RECORD_FILE);
         match fs::read(&path).and_then(|content| Ok(serde_json::from_slice(&content)?)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(pin),
-            record => pin.record = Some(record.map_err(|error| (path, error))?),
+            record => pin.record = Some(record.map_err(|error| create_error(path, error))?),
         }
-        pin.load_snapshot().map_err(|error| (pin.directory.clone(), error))?;
+        pin.load_snapshot().map_err(|error| create_error(pin.directory.clone(), error))?;
         pin.publish_heights(progress);
         Ok(pin)
     }
@@ -204,5 +210,30 @@ impl Applier {
             self.restore_state(&store, &manifest).inspect_err(|outage| tracing::warn!("{}", outage.message))
                 == Ok(true)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_of_a_damaged_record_names_the_file_and_what_its_deletion_loses() {
+        let data_directory = tempfile::tempdir().unwrap();
+        let progress = Progress::new(&Default::default(), 0, Default::default());
+        let directory = data_directory.path().join(DIRECTORY);
+        let path = directory.join(RECORD_FILE);
+        fs::create_dir(&directory).unwrap();
+        fs::write(&path, "{").unwrap();
+        let message = ReplayPin::open(data_directory.path(), &progress).err().unwrap().to_string();
+        for expected in [
+            &format!("cannot read {}:", path.display()),
+            &format!("delete the whole directory {} ", directory.display()),
+            "cannot recompute the results that it has missed",
+        ] {
+            assert!(message.contains(expected), "{message}");
+        }
+        fs::remove_dir_all(directory).unwrap();
+        assert!(ReplayPin::open(data_directory.path(), &progress).is_ok());
     }
 }
