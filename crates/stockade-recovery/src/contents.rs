@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, fs, io, path::Path};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use stockade_results::{RESULT_DIRECTORY, ResultIndexes, ResultLoss, inspect_results};
-use stockade_types::is_bug_planted;
+use stockade_types::{HeightRanges, is_bug_planted};
 
 use crate::{RecoveryError, error::IoContext, snapshots::SNAPSHOT_DIRECTORY};
 
@@ -27,6 +27,8 @@ pub(crate) struct Contents {
 pub struct ContentReport {
     /// The messages whose results it holds.
     pub result_indexes: ResultIndexes,
+    /// The messages whose results it also holds, but which its source had suspended or other members had contradicted.
+    pub suspended_result_indexes: HeightRanges,
     /// What damage or missing files have taken, from the backup or from its source.
     pub lost_results: ResultLoss,
     /// The number of blocks whose results in the backup fail their checksums.
@@ -94,6 +96,7 @@ impl ContentReport {
         described.into_iter().for_each(|described| loss.add_loss(&described.source_loss));
         Ok(Self {
             result_indexes: inspection.indexes,
+            suspended_result_indexes: inspection.suspended_indexes,
             lost_results: loss,
             damaged_result_block_count: inspection.damaged_block_count,
             missing_files,

@@ -63,6 +63,8 @@ pub struct ResultIndexes {
 #[derive(Clone, Debug, Default)]
 pub struct ResultInspection {
     pub indexes: ResultIndexes,
+    /// The messages whose results are intact but suspended, and so are not in `indexes`.
+    pub suspended_indexes: HeightRanges,
     /// The part of the loss that the directory itself shows.
     pub loss: ResultLoss,
     /// The number of blocks whose entries or results fail their checksums.
@@ -107,11 +109,13 @@ pub fn inspect_results(data_directory: &Path) -> io::Result<ResultInspection> {
     let (mut proofs, withdrawn_heights) =
         (ProofCheck::open(&directory)?, Withdrawals::read_from(&directory)?);
     let (mut stored, mut damage, mut size_bytes) = (HeightRanges::default(), BodyDamage::default(), 0);
+    let mut suspended_indexes = HeightRanges::default();
     let entry_loss = visit_segments(&directory, |blocks| {
-        for block in
-            blocks.iter().filter(|block| !withdrawn_heights.contains_height(block.entry.get_height()))
-        {
-            if damage.check_body(block) {
+        for block in &blocks {
+            let height = block.entry.get_height();
+            if withdrawn_heights.suspended.contains_height(height) {
+                suspended_indexes.extend(block.has_intact_body().then(|| block.entry.get_indexes()));
+            } else if !withdrawn_heights.contains_height(height) && damage.check_body(block) {
                 size_bytes += block.entry.get_body_bytes();
                 stored.insert_range(block.entry.get_indexes());
                 proofs.check_entry(&block.entry)?;
@@ -128,6 +132,7 @@ pub fn inspect_results(data_directory: &Path) -> io::Result<ResultInspection> {
         [stored, proofs.proven_indexes].map(|indexes| indexes.compute_difference(&damage.indexes));
     Ok(ResultInspection {
         indexes: ResultIndexes { stored, proven },
+        suspended_indexes,
         loss,
         damaged_block_count: damage.heights.count_heights() + entry_loss.slot_count,
         size_bytes,

@@ -259,6 +259,13 @@ fn describe_content(directory: &Path, report: &BackupReport) -> String {
     lines.extend((!unproven.is_empty()).then(|| {
         format!("Unproven: the results at indexes {unproven}; `restore` copies them only with --allow-unverified-state")
     }));
+    let suspended = &contents.suspended_result_indexes;
+    lines.extend((!suspended.is_empty()).then(|| {
+        format!(
+            "Suspended: the results at indexes {suspended}, since its source's service may have been wrong there. A restore \
+             or a recovery serves only those that a quorum has signed; back up another member too"
+        )
+    }));
     lines.extend(report.retired_key_snapshot_heights.iter().map(|height| {
         format!("Unverified: the snapshot at height {height}, whose signatures need retired keys; `restore` omits it")
     }));

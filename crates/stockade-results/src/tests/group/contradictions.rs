@@ -267,6 +267,22 @@ fn backup_of_a_contradicted_member_restores_only_the_results_that_a_quorum_has_s
 }
 
 #[test]
+fn inspection_of_a_contradicted_members_backup_lists_its_suspended_results() {
+    let (group, backup) = (Group::new(|_, _| Some(0)), Replica::new());
+    let store = &group.members[0].replica.store;
+    store.withdraw_heights(&(WRONG_HEIGHT + 1..=WRONG_HEIGHT + 1).into()).unwrap();
+    store.sync_results().unwrap();
+    let source = group.members[0].replica.directory.path();
+    let expected = crate::inspect_results(source).unwrap().indexes.stored;
+    let findings = serde_json::json!({"contradiction": create_contradiction(false)});
+    std::fs::write(source.join(crate::FINDINGS_FILE), findings.to_string()).unwrap();
+    copy_results(source, backup.directory.path(), u64::MAX).unwrap();
+    let inspection = crate::inspect_results(backup.directory.path()).unwrap();
+    assert!(!inspection.suspended_indexes.is_empty());
+    assert_eq!(inspection.suspended_indexes, expected.compute_difference(&inspection.indexes.stored));
+}
+
+#[test]
 fn trusted_copy_withdraws_no_result_that_an_earlier_restore_has_added() {
     let (mut group, mut target) = (Group::new(|_, _| Some(0)), Replica::new());
     group.run_for(30);
