@@ -70,9 +70,14 @@ impl CounterGroup {
             self.group.get_status(0)["height"].as_u64() > height
         });
         self.nodes = Default::default();
-        self.list_result_files(0, "certificates").iter().for_each(|path| fs::remove_file(path).unwrap());
+        // A kept root also proves a result, once the members have ordered their digests of it.
+        for extension in ["certificates", "roots"] {
+            self.list_result_files(0, extension).iter().for_each(|path| fs::remove_file(path).unwrap());
+        }
         fs::write(path, certificates).unwrap();
         recover_group(&self.group, 1, |_| {});
+        let inspection = stockade_results::inspect_results(&self.group.configs[3].data_directory).unwrap();
+        assert_eq!(inspection.indexes.stored, (0..=0).into(), "the recovery has restored a recent result");
         self.services.iter().for_each(|service| service.lock_state().is_down = false);
         (0..4).for_each(|replica| self.start_node(replica));
         self.wait_for_services();
