@@ -161,6 +161,8 @@ def test_backup_with_a_damaged_result_does_not_verify(group):
 def test_approval_through_a_leader_that_it_rekeys_is_confirmed(group):
     """Replica 3 is not ready, so its approval enters at replica 0. The adoption also rotates the leader order."""
     submit_for_result(group, 0)
+    # The reply needs only `f + 1` services, and a replica answers for no block that its service has yet to apply.
+    assert group.read_result(3, 0) == "1"
     group.kill_process("service", 3)
     submit_for_result(group, 0)
     group.wait_for_service(3, "down")
