@@ -27,3 +27,8 @@ These options would need no reset. They are reasoned, not built:
 
 `crash_model` runs four real replicas through the loss of three disks and of the survivor's recent proofs, two lost responses at every member, a restart and later snapshots. It does so for three kinds of service, before and after a snapshot.
 One service is then reset under a wrong rule, and must end as `diverged`. The steps are fixed, not drawn: a run takes 30 s. Two lost responses more than 64 idle blocks apart are not covered, since that takes over a minute.
+
+## Backups lack the pin
+
+A recovery from backups alone forgets the missed heights, as the expected failure `recovery_from_a_backup_alone_keeps_the_missed_results` shows. No fix was attempted.
+Copying the directory would not suffice: `apply` must also verify that snapshot, keep the expired blocks above it, and bound what a hostile backup's heights can pin.

@@ -391,6 +391,31 @@ fn result_survives_a_lost_response_at_every_member_of_a_service_that_refuses_an_
 }
 
 #[test]
+#[should_panic(expected = "the recovery has forgotten the missed result")]
+fn recovery_from_a_backup_alone_keeps_the_missed_results() {
+    let mut counters = CounterGroup::start(enable_retention);
+    counters.group.write_until_pruned(0..4, 0);
+    counters.wait_for_services();
+    for service in &counters.services {
+        let mut state = service.lock_state();
+        (state.loses_response, state.refuses_earlier_height) = (true, true);
+    }
+    let index = &counters.group.save_message(0, "add")["index"];
+    wait_until("the result is missed", || (0..4).all(|replica| counters.has_missed_results(replica)));
+    (0..2).for_each(|_| counters.wait_for_snapshots_above_results(0..4));
+
+    counters.nodes = Default::default();
+    crate::retention::recover_group(&counters.group, 0, |_| {});
+    (0..4).for_each(|replica| counters.reset_service(replica, 0));
+    (0..4).for_each(|replica| counters.start_node(replica));
+    counters.wait_for_services();
+    let is_lost = (0..4).all(|replica| {
+        counters.read_error(replica, index)["code"] == "pruned" && !counters.has_missed_results(replica)
+    });
+    assert!(!is_lost, "the recovery has forgotten the missed result");
+}
+
+#[test]
 fn missed_results_do_not_fill_the_disk() {
     let counters = CounterGroup::start(|config| {
         enable_retention(config);
