@@ -11,7 +11,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_consensus::{PeerState, Phase, ServiceCapacity, ServiceEstimate, ServiceStatement, Vote};
+use stockade_consensus::{PeerState, Phase, ServiceCapacity, ServiceStatement, Vote};
 use stockade_types::{RecoveryId, read_varint, write_varint};
 
 use crate::wire::Status;
@@ -52,9 +52,9 @@ fn read_vote(base_height: u64, reader: &mut impl Read) -> io::Result<Vote> {
 }
 
 fn write_service_statement(statement: &ServiceStatement, writer: &mut impl Write) -> io::Result<()> {
-    let ServiceStatement { own, derived, group, excused_members } = statement;
-    write_varint(&(u64::from(own.capacity.message_time_ns) << 1 | u64::from(own.is_provisional)), writer)?;
-    own.capacity.max_wait_ds.serialize(writer)?;
+    let ServiceStatement { own, is_provisional, derived, group, excused_members } = statement;
+    write_varint(&(u64::from(own.message_time_ns) << 1 | u64::from(*is_provisional)), writer)?;
+    own.max_wait_ds.serialize(writer)?;
     [derived, group].map(|capacity| (capacity.message_time_ns, capacity.max_wait_ds)).serialize(writer)?;
     write_varint(excused_members, writer)
 }
@@ -64,10 +64,10 @@ fn read_service_statement(reader: &mut impl Read) -> io::Result<ServiceStatement
     let own_bits: u64 = read_varint(reader)?;
     let own_time_ns =
         (own_bits >> 1).try_into().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-    let capacity = to_capacity((own_time_ns, u8::deserialize_reader(reader)?));
+    let own = to_capacity((own_time_ns, u8::deserialize_reader(reader)?));
     let [derived, group] = <[(u32, u8); 2]>::deserialize_reader(reader)?.map(to_capacity);
-    let own = ServiceEstimate { capacity, is_provisional: own_bits & 1 == 1 };
-    Ok(ServiceStatement { own, derived, group, excused_members: read_varint(reader)? })
+    let is_provisional = own_bits & 1 == 1;
+    Ok(ServiceStatement { own, is_provisional, derived, group, excused_members: read_varint(reader)? })
 }
 
 fn read_optional<T: BorshDeserialize>(is_present: bool, reader: &mut impl Read) -> io::Result<Option<T>> {

@@ -161,7 +161,7 @@ impl ServiceBacklog {
             true => create_capacity(0.0, max_lag),
             false => self.get_measured_capacity(max_lag),
         };
-        ServiceEstimate { capacity, is_provisional: true }
+        self.create_estimate(capacity, true)
     }
 
     /// Returns the estimate of a service that has been applying the started block, if any, for `applying_duration`.
@@ -175,10 +175,16 @@ impl ServiceBacklog {
         let expected_s = f64::from(started_count) * self.work[0].get_message_time_s();
         let is_overdue =
             applying_duration.saturating_sub(MIN_WAIT).as_secs_f64() > OVERDUE_TIME_FACTOR * expected_s;
-        ServiceEstimate {
-            capacity: self.get_capacity(applying_duration, max_lag, max_lag_blocks),
-            is_provisional: is_overdue || !self.work[0].has_messages(),
-        }
+        let capacity = self.get_capacity(applying_duration, max_lag, max_lag_blocks);
+        self.create_estimate(capacity, is_overdue || !self.work[0].has_messages())
+    }
+
+    fn create_estimate(&self, capacity: ServiceCapacity, is_provisional: bool) -> ServiceEstimate {
+        let measured_time_ns = match self.work[0].has_messages() {
+            true => self.get_measured_capacity(Duration::ZERO).message_time_ns,
+            false => 0,
+        };
+        ServiceEstimate { capacity, is_provisional, measured_time_ns }
     }
 
     fn get_capacity(

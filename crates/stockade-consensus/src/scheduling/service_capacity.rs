@@ -80,28 +80,55 @@ pub struct ServiceEstimate {
     pub capacity: ServiceCapacity,
     /// Whether the service is not measuring the current load: it is stopped or unresponsive, or has applied no message.
     pub is_provisional: bool,
+    /// The time per message in the blocks that it has completed, or 0 without a message.
+    pub measured_time_ns: u32,
 }
 
-impl ServiceEstimate {
-    /// Raises a provisional rate to one that `f + 1` running services have measured. One of those is correct, and has
-    /// applied the block in which this service may be stuck, so its rate includes the cost of that block.
-    fn correct_rate(mut self, peer_statements: &[ServiceStatement], thresholds: Thresholds) -> Self {
-        let measured_times_ns = (peer_statements.iter().map(|statement| statement.own))
-            .filter(|estimate| !estimate.is_provisional && estimate.capacity.is_limited())
-            .map(|estimate| Reverse(estimate.capacity.message_time_ns));
-        if self.is_provisional
-            && let Some(Reverse(time_ns)) = select_largest(measured_times_ns, thresholds.one_honest)
-        {
-            self.capacity.message_time_ns = self.capacity.message_time_ns.min(time_ns);
+/// Keeps a provisional estimate in step with the running services, which have applied the block that it may be stuck in.
+#[derive(Debug, Default)]
+pub(super) struct EstimateCorrector {
+    /// The highest time of the `f + 1`-th fastest running service since the own estimate was last not provisional.
+    base_time_ns: u32,
+}
+
+impl EstimateCorrector {
+    /// Raises a provisional rate by as much as the running services have become faster, and at most to the rate of the
+    /// `f + 1`-th fastest, which is at most a correct one's. A short fault of a slow service thus lifts no limit.
+    pub fn correct_estimate(
+        &mut self,
+        mut estimate: ServiceEstimate,
+        peer_statements: &[ServiceStatement],
+        thresholds: Thresholds,
+    ) -> ServiceEstimate {
+        let running_times_ns = (peer_statements.iter())
+            .filter(|statement| !statement.is_provisional && statement.own.is_limited())
+            .map(|statement| statement.own.message_time_ns);
+        let Some(Reverse(time_ns)) =
+            select_largest(running_times_ns.clone().map(Reverse), thresholds.one_honest)
+        else {
+            return estimate;
+        };
+        if !estimate.is_provisional {
+            self.base_time_ns = time_ns;
+            return estimate;
         }
-        self
+        self.base_time_ns = self.base_time_ns.max(time_ns);
+        let scaled_time_ns =
+            u64::from(estimate.measured_time_ns) * u64::from(time_ns) / u64::from(self.base_time_ns);
+        // The measurement stays while a running service is as slow.
+        let shared_time_ns = estimate.measured_time_ns.min(running_times_ns.max().unwrap_or(0));
+        let max_time_ns = time_ns.max(scaled_time_ns as u32).max(shared_time_ns);
+        estimate.capacity.message_time_ns = estimate.capacity.message_time_ns.min(max_time_ns);
+        estimate
     }
 }
 
 /// What a member states about the services.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ServiceStatement {
-    pub own: ServiceEstimate,
+    pub own: ServiceCapacity,
+    /// See [`ServiceEstimate::is_provisional`].
+    pub is_provisional: bool,
     /// What it derives from all members' `own`.
     pub derived: ServiceCapacity,
     /// The lower of that and the `f + 1`-th lowest `derived`.
@@ -112,20 +139,24 @@ pub struct ServiceStatement {
 
 impl ServiceStatement {
     /// Returns a statement that excuses no member.
-    pub(super) fn derive(own: ServiceEstimate, peer_statements: &[Self], thresholds: Thresholds) -> Self {
-        let own = own.correct_rate(peer_statements, thresholds);
-        let capacities = peer_statements.iter().map(|statement| statement.own.capacity).chain([own.capacity]);
+    pub(super) fn derive(
+        estimate: ServiceEstimate,
+        peer_statements: &[Self],
+        thresholds: Thresholds,
+    ) -> Self {
+        let ServiceEstimate { capacity: own, is_provisional, .. } = estimate;
+        let capacities = peer_statements.iter().map(|statement| statement.own).chain([own]);
         let mut derived = ServiceCapacity::select_lowest(capacities.clone(), thresholds.one_honest);
         let max_time_ns = u64::from(derived.message_time_ns) * 100 / MIN_RATE_PERCENT;
         let slowest_time_ns = ServiceCapacity::select_lowest(capacities, 1).message_time_ns;
         derived.message_time_ns = u64::from(slowest_time_ns).min(max_time_ns) as u32;
         let capacities = peer_statements.iter().map(|statement| statement.derived).chain([derived]);
         let group = ServiceCapacity::select_lowest(capacities, thresholds.one_honest).min(derived);
-        Self { own, derived, group, excused_members: MemberSet::EMPTY }
+        Self { own, is_provisional, derived, group, excused_members: MemberSet::EMPTY }
     }
 
     pub(super) fn is_limited(self) -> bool {
-        self.own.capacity.is_limited() || self.group.is_limited()
+        self.own.is_limited() || self.group.is_limited()
     }
 }
 
@@ -158,12 +189,12 @@ impl GroupCapacities {
         };
         Self {
             // At most `f` services are still protected from their own members' clients.
-            guaranteed: if guaranteed.is_limited() { guaranteed } else { own.own.capacity },
+            guaranteed: if guaranteed.is_limited() { guaranteed } else { own.own },
             enforced: select_capacity(
                 thresholds.quorum.saturating_sub(absent_count).max(thresholds.one_honest),
             ),
             tolerated: select_quorum_capacity(|statement| statement.derived)
-                .min(select_quorum_capacity(|statement| statement.own.capacity)),
+                .min(select_quorum_capacity(|statement| statement.own)),
         }
     }
 }
@@ -188,7 +219,7 @@ mod tests {
         hostile_count: usize,
     ) -> Vec<ServiceStatement> {
         let draw_statement = |_| ServiceStatement {
-            own: ServiceEstimate { capacity: draw_capacity(random), is_provisional: random.bool() },
+            own: draw_capacity(random),
             derived: draw_capacity(random),
             group: draw_capacity(random),
             ..Default::default()
@@ -208,9 +239,8 @@ mod tests {
             let thresholds = Thresholds::from_member_count(member_count);
             let hostile_count = thresholds.max_faulty;
             let create_statement = |_| {
-                let capacity =
+                let own =
                     ServiceCapacity { message_time_ns: random.u32(1..10_000), max_wait_ds: random.u8(..100) };
-                let own = ServiceEstimate { capacity, is_provisional: false };
                 ServiceStatement { own, ..ServiceStatement::default() }
             };
             let mut correct: Vec<_> = (hostile_count..member_count).map(create_statement).collect();
@@ -219,7 +249,8 @@ mod tests {
             for index in (0..correct.len()).chain(0..correct.len()) {
                 let random = &mut fastrand::Rng::with_seed(first_seed ^ index as u64);
                 let heard = list_heard_statements(random, &correct, index, hostile_count);
-                correct[index] = ServiceStatement::derive(correct[index].own, &heard, thresholds);
+                let estimate = ServiceEstimate { capacity: correct[index].own, ..Default::default() };
+                correct[index] = ServiceStatement::derive(estimate, &heard, thresholds);
             }
             let derive_capacities = |index| {
                 let heard = list_heard_statements(random, &correct, index, hostile_count);
@@ -232,9 +263,8 @@ mod tests {
                 )
             };
             let capacities: Vec<_> = (0..correct.len()).map(derive_capacities).collect();
-            let select_correct = |rank| {
-                ServiceCapacity::select_lowest(correct.iter().map(|statement| statement.own.capacity), rank)
-            };
+            let select_correct =
+                |rank| ServiceCapacity::select_lowest(correct.iter().map(|statement| statement.own), rank);
             let mut lowest = select_correct(1);
             lowest.message_time_ns = lowest.message_time_ns * 100 / MIN_RATE_PERCENT as u32;
             for (leader, member) in

@@ -27,7 +27,8 @@ use stockade_types::{
 };
 
 use super::{
-    LaneQueue, ServiceCapacity, ServiceEstimate, ServiceStatement, service_capacity::GroupCapacities,
+    LaneQueue, ServiceCapacity, ServiceEstimate, ServiceStatement,
+    service_capacity::{EstimateCorrector, GroupCapacities},
     service_queue::ServiceQueue,
 };
 use crate::{Context, Peer, pipeline::PipelineBlock, tuning::PROGRESS_TIMEOUT};
@@ -91,6 +92,7 @@ struct Excess {
 #[derive(Debug, Default)]
 pub struct ServiceShares {
     own_estimate: ServiceEstimate,
+    corrector: EstimateCorrector,
     statement: ServiceStatement,
     guaranteed: ServiceQueue,
     enforced: ServiceQueue,
@@ -182,7 +184,8 @@ impl ServiceShares {
         {
             return;
         }
-        self.statement = ServiceStatement::derive(self.own_estimate, &statements, thresholds);
+        let estimate = self.corrector.correct_estimate(self.own_estimate, &statements, thresholds);
+        self.statement = ServiceStatement::derive(estimate, &statements, thresholds);
         let is_present = |peer: &&Peer| {
             (peer.is_responsive(now) && peer.position.is_voter)
                 || peer.get_service_statement(now).is_some_and(|statement| statement.group.is_limited())

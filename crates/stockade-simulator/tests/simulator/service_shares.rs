@@ -11,7 +11,7 @@ use std::{
 };
 
 use stockade_replica::{
-    Admission, BusyCause, ServiceBacklog, ServiceCapacity, ServiceEstimate,
+    Admission, BusyCause, ServiceBacklog, ServiceCapacity,
     wire::{Frame, ServiceStatement},
 };
 use stockade_simulator::{Fault, HostId, Simulation};
@@ -129,7 +129,8 @@ impl ServiceGroup {
                     status.services = None;
                 } else if is_hostile[envelope.sender] {
                     status.services = Some(ServiceStatement {
-                        own: ServiceEstimate { capacity: claim, is_provisional: false },
+                        own: claim,
+                        is_provisional: false,
                         derived: claim,
                         group: claim,
                         excused_members: u128::MAX.into(),
@@ -437,6 +438,19 @@ fn services_that_stop_after_slow_blocks_leave_the_rate_to_the_running_ones_at_on
     group.run_loads(&create_loads(0..2, 100), 2);
     let outcome = group.run_loads(&create_loads(0..2, 100), 5);
     assert_eq!(outcome.refused_count, 0, "{outcome:?}");
+}
+
+#[test]
+fn short_stop_of_slow_services_keeps_their_limit() {
+    for stopped_hosts in [3..4, 2..4] {
+        let mut group = ServiceGroup::start(&[1_000, 1_000, 20_000, 20_000], claim_no_service);
+        let loads = create_loads(0..2, 200);
+        group.run_loads(&loads, 5);
+        stopped_hosts.for_each(|host| group.stop_service(host));
+        group.run_loads(&loads, 2);
+        group.services.iter_mut().flatten().for_each(|service| service.is_stopped = false);
+        group.run_loads(&loads, 12).assert_current_services(4);
+    }
 }
 
 #[test]
