@@ -12,6 +12,7 @@ The same script then lost nothing at either rate, in one run each.
 | Always fetch such a gap first | On a fast link one short lag would cost the member's vote for the whole copy |
 | Leave the live path on purpose | Not built. An archive that keeps up with the slices and has less than half the log's rate to spare still loses the race |
 
-**Cost.** The archive reaches the head later, and a group that comes to need its vote waits for that.
+**Cost.** The archive reaches the head later, and a group that comes to need its vote waits for that. A second model tester measured stalls of 25 to 57 s when another of four members crashed, against 2 to 5 s before.
+The archive now restores the newest snapshot when the group stalls, so it replays at most one interval. With an interval of 128 blocks, the group then saved again within 10 s, in one run. A bound on its lag would bring the loss back.
 
-**Test.** `archive_pauses_its_replay_for_a_slow_gap_that_a_correct_peer_will_prune`.
+**Tests.** `archive_pauses_its_replay_for_a_slow_gap_that_a_correct_peer_will_prune` and `archive_with_an_expiring_gap_restores_a_snapshot_above_its_head_once_the_group_stalls`.

@@ -4,6 +4,7 @@
 //! - A gap has priority only in a [`RATE_WINDOW`] after one in which it was copied more slowly than the log grew, and never in
 //!   the window after one in which that priority obtained no block.
 //! - It has none once the group has made no block for twice [`STALL_TIMEOUT`], since the group may need this member's vote.
+//!   The archive then also restores a snapshot above its head. The skipped blocks expire later than those of its gap.
 //!
 //! Memory: constant.
 
@@ -24,6 +25,8 @@ pub(crate) struct GapPriority {
     /// The group's height, and when it was reached.
     newest_height: (u64, Instant),
     pub has_priority: bool,
+    /// Whether the group makes no blocks while the archive has such a gap.
+    pub is_group_stalled: bool,
 }
 
 impl GapPriority {
@@ -42,6 +45,7 @@ impl GapPriority {
             self.has_priority = is_slow && (copied_count > 0 || !self.has_priority);
             self.window_start = Some(sample);
         }
-        self.has_priority &= sample.taken_at - self.newest_height.1 < 2 * STALL_TIMEOUT;
+        self.is_group_stalled = sample.taken_at - self.newest_height.1 >= 2 * STALL_TIMEOUT;
+        self.has_priority &= !self.is_group_stalled;
     }
 }

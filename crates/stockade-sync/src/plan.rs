@@ -105,6 +105,8 @@ pub(crate) struct LocalLog {
     pub is_lagging: bool,
     /// Whether space is low, and the held snapshots do not allow pruning all expired blocks.
     pub needs_snapshot_to_prune: bool,
+    /// See [`crate::gap_priority`].
+    pub is_group_stalled: bool,
 }
 
 /// What the replica can fetch.
@@ -162,6 +164,7 @@ fn can_rely_on_pruning_holders(height: u64, offers: &Offers) -> bool {
 /// Returns whether the rate of the replay starts or continues a download.
 fn is_replay_too_slow(previous: Mode, log: LocalLog, offers: &Offers) -> bool {
     matches!(previous, Mode::Download { id, cause: DownloadCause::SlowReplay } if id.height > log.height)
+        || (log.is_group_stalled && log.is_lagging)
         || (matches!(log.replay_rate, ReplayRate::Slow(_))
             && (log.has_retention || !can_rely_on_pruning_holders(log.height, offers)))
 }

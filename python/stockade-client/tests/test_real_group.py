@@ -155,6 +155,8 @@ def test_connects_with_mutual_tls(create_group, tmp_path):
     for tls in (None, TlsOptions(**trust), TlsOptions(**trust | {"server_name": "other.test"}, **identity)):
         with Client(group.group_file, ClientOptions(tls=tls)) as client, pytest.raises(UnavailableError):
             client.submit_message(b"refused")
+        with Client(group.group_file, ClientOptions(tls=tls)) as client, pytest.raises(UnavailableError):
+            client.subscribe().receive_messages(timeout_s=60)
     with Client(group.group_file) as client, pytest.raises(UnavailableError, match="if they use TLS"):
         client.read_messages()
 

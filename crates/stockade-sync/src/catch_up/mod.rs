@@ -376,6 +376,7 @@ impl CatchUp {
             replay_rate: self.replay_rate,
             has_retention: self.driver.has_retention,
             is_lagging: self.is_lagging(context),
+            is_group_stalled: self.gap_priority.is_group_stalled,
             needs_snapshot_to_prune: self.reconciler.get_stored_history().is_some_and(|stored| {
                 stored.is_space_low
                     && stored.expired_height > stored.first_height.max(self.certifier.get_prunable_height())

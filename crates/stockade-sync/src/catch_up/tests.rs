@@ -358,6 +358,21 @@ fn archive_pauses_its_replay_for_a_slow_gap_that_a_correct_peer_will_prune() {
 }
 
 #[test]
+fn archive_with_an_expiring_gap_restores_a_snapshot_above_its_head_once_the_group_stalls() {
+    let mut fixture = Fixture::with_archives(&[0], &[1, 1, 1]);
+    fixture.height = 4_000;
+    fixture.send_input(StorageInput::History(StoredHistory {
+        first_height: 3_001,
+        held_ranges: [1..=5, 3_001..=4_000].into_iter().collect(),
+        final_height: 4_000,
+        stored_height: 4_000,
+        ..StoredHistory::default()
+    }));
+    assert_eq!(fixture.find_download_second(0..30, 0, 25), None);
+    assert_eq!(fixture.run_steps(15), Some(CatchUpBlocker::Download(5_000)));
+}
+
+#[test]
 fn replaces_a_download_only_once_it_stalls_or_at_most_f_peers_hold_its_snapshot() {
     let mut fixture = Fixture::new(5, &[90; 3], &[100]);
     assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(100)));

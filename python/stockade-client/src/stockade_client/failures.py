@@ -15,19 +15,18 @@ ERROR_CODE_NAMES = {value: name.removeprefix("ERROR_CODE_").lower() for name, va
 CONNECTION_CODES = ("unreachable", "connection_lost", "group_mismatch", "forbidden")
 # gRPC's texts for a call that never had a connection.
 UNREACHABLE_PREFIXES = ("failed to connect to all addresses", "DNS resolution failed", "errors resolving")
-# How grpcio describes the reply of a proxy whose replica is down: by its status, or by its HTML body.
-GATEWAY_FAILURE_TEXTS = (
+# gRPC's texts for a host that is down. Any other failure to connect, such as a refused certificate, needs an operator.
+HOST_DOWN_TEXTS = (
+    "connection refused",
+    "timed out",
+    "timeout",
+    "no route to host",
+    "network is unreachable",
+    "dns resolution failed",
+    "errors resolving",
+    # A proxy's error page, by its status or by its body.
     *(f"http2 header with status: {status}" for status in (502, 503, 504)),
     "data frame with end_stream flag",
-)
-# gRPC's texts for a connection that the peer has accepted, and whose handshake has failed.
-HANDSHAKE_FAILURE_TEXTS = (
-    "handshake failed",
-    "socket closed",
-    "reset by peer",
-    "failed parsing http/2",
-    "peer name",
-    "hostname verification",
 )
 
 
@@ -59,10 +58,8 @@ def convert_error(error: Exception) -> ReplicaError:
 
 
 def is_host_down(error: ReplicaError) -> bool:
-    description = str(error).lower()
-    if any(text in description for text in GATEWAY_FAILURE_TEXTS):
-        return True
-    return error.code == "unreachable" and not any(text in description for text in HANDSHAKE_FAILURE_TEXTS)
+    is_connection_error = error.code in ("unreachable", "connection_lost")
+    return is_connection_error and any(text in str(error).lower() for text in HOST_DOWN_TEXTS)
 
 
 def list_claimants(failures: Failures, code: str) -> set[int]:
