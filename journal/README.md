@@ -55,6 +55,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Dividing the services' time](service-shares.md) | |
 | [Pacing blocks by the hosts' CPU](host-pace.md) | Continued by [following-a-full-host](following-a-full-host.md) |
 | [Following a full host that the quorum needs](following-a-full-host.md) | |
+| [A slow needed host beside filler](slow-host-beside-filler.md) | |
 | [Skewed bursts, and credit for fragments](skewed-bursts.md) | |
 | [A share for large messages beside filler](large-message-shares.md) | |
 | [Signing only what is being ordered](deferred-sealing.md) | |
