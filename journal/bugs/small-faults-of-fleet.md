@@ -11,3 +11,5 @@ Found by model testers, in use and by reading.
 | The former key of a rebuilt host could not be denied | `keygen` and `create` overwrote its only copies | `create` denies it before it replaces the certificate | `former_key_of_a_rebuilt_host_is_denied` |
 | `issue-client` could not be repeated, so no command renewed a client | It only created files | With the same name and role it renews the certificate of the existing key, so a denied client stays denied | `repeated_issue_client_renews_only_the_same_client` |
 | A follower on a host whose name has only IPv6 addresses listened on IPv4 | Only members resolved the name | `apply` resolves it for followers too | None: it needs a resolver with such a name |
+
+A second model tester found that a repeated `issue-client` also renewed a denied key, without a word. It now refuses that (`repeated_issue_client_renews_only_the_same_client`).

@@ -272,6 +272,13 @@ pub fn run_issue_client(arguments: IssueClientArguments) -> anyhow::Result<()> {
         true => read_or_generate_key(&key_path)?,
         false => KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?,
     };
+    let denied_keys_path = get_denied_keys_path(&manifest);
+    ensure!(
+        !is_renewal || !TlsConfig::is_key_denied(&denied_keys_path, key.public_key_raw())?,
+        "{} is denied in {}; use an empty --output-directory for a new key",
+        key_path.display(),
+        denied_keys_path.display()
+    );
     let certificate = authority.issue_certificate(name, None, &key)?;
     let profile = Profile {
         group: None,

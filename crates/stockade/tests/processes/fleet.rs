@@ -752,6 +752,8 @@ fn repeated_issue_client_renews_only_the_same_client() {
     for (original, replacement) in [("alice", "bob"), ("read", "write")] {
         assert_command_fails(fleet.get_path(), &arguments.replace(original, replacement), "already exists");
     }
+    fs::write(fleet.get_path().join("fleet/certificates/denied-keys.pem"), first.1).unwrap();
+    assert_command_fails(fleet.get_path(), &arguments, "client.key is denied in");
 }
 
 /// The members accept only the renewed certificate, as they do after the expiry of the former one.

@@ -125,6 +125,11 @@ impl TlsConfig {
         decode_denied_keys(path, &text).map(|_| text)
     }
 
+    /// Returns whether the `denied_client_keys_file` at `path` has `public_key`, the value of a subjectPublicKey.
+    pub fn is_key_denied(path: &Path, public_key: &[u8]) -> Result<bool, ServeError> {
+        Ok(decode_denied_keys(path, &read_pem_text(DENIED_KEYS_SETTING, path)?)?.contains(public_key))
+    }
+
     pub(crate) fn load_context(&self) -> Result<TlsContext, ServeError> {
         #[allow(deprecated, reason = "the peer transport uses the same provider")]
         let provider = Arc::new(ring::default_provider());
