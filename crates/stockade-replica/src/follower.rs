@@ -5,7 +5,7 @@
 //! - The read lease runs from the start of a quorum's confirmation, and only while the log is known to be a prefix of the
 //!   confirmed history: it agrees with each closing block, and has passed the newest recovery.
 //!
-//! Memory: the deduplication table, its encoding while the disk is full, and the outputs of one block.
+//! Memory: the deduplication table, its encoding while the disk is full, a [`HistoryPin`], and the outputs of one block.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -15,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use stockade_accountability::Governance;
 use stockade_consensus::{Ledger, LedgerState};
+use stockade_sync::{HistoryPin, StoredHistory};
 use stockade_types::{
     Batch, Checkpoint, DeliverySummary, EpochChain, FinalBlock, Instant, LogRecord, MemberSet, Message, Now,
     RecoveredState, ReplicaId, ResultRequest, is_bug_planted,
@@ -46,6 +47,10 @@ pub struct Follower {
     /// Of the newest checkpoint. Storage prunes only below it.
     replay_from_height: u64,
     snapshots: BTreeSet<SnapshotId>,
+    /// For the archives that have this follower as an upstream.
+    history_pin: HistoryPin,
+    stored_history: Option<StoredHistory>,
+    has_spare_space: bool,
     catch_up: CatchUpStatus,
     needed_snapshot_height: Option<u64>,
     result_needs: Option<Vec<(ResultRequest, MemberSet)>>,
@@ -73,6 +78,9 @@ impl Follower {
             confirmed_at: Instant::default(),
             replay_from_height,
             snapshots: BTreeSet::new(),
+            history_pin: HistoryPin::default(),
+            stored_history: None,
+            has_spare_space: false,
             catch_up: CatchUpStatus::default(),
             needed_snapshot_height: None,
             result_needs: None,
@@ -90,6 +98,11 @@ impl Follower {
     /// See [`ServiceInput::NeedSnapshot`].
     pub fn get_needed_snapshot_height(&self) -> Option<u64> {
         self.needed_snapshot_height
+    }
+
+    /// Returns the height from which no block may be pruned, since a caller is still fetching it.
+    pub fn get_pinned_height(&self) -> Option<u64> {
+        self.history_pin.get_height(self.stored_history.as_ref()?, self.has_spare_space)
     }
 
     /// Returns the newest [`ServiceInput::ResultNeeds`] since the last call.
@@ -226,11 +239,27 @@ impl Follower {
 }
 
 impl Protocol for Follower {
-    fn handle_input(&mut self, _now: Now, input: Input) {
+    fn handle_input(&mut self, now: Now, input: Input) {
         match input {
             Input::Service(input) => self.handle_service_input(input),
             Input::Storage(StorageInput::SnapshotStored { id, certification: Some(_), .. }) => {
                 self.add_snapshot(id)
+            }
+            Input::Storage(StorageInput::History(stored)) => {
+                if self.stored_history.is_none() {
+                    self.history_pin.restore_statement(now.instant, &stored);
+                }
+                self.stored_history = Some(stored);
+            }
+            Input::Storage(StorageInput::SpareSpace(has_spare_space)) => {
+                self.has_spare_space = has_spare_space
+            }
+            Input::Storage(StorageInput::FollowerNeeds(needs))
+                if !is_bug_planted("follower_ignores_stated_heights") =>
+            {
+                // Every caller repeats its statement without a link, so none is awaited for longer.
+                self.history_pin.expire_statements(now.instant, true);
+                self.history_pin.record_follower_needs(now.instant, &needs);
             }
             _ => {}
         }
@@ -302,6 +331,52 @@ impl Protocol for Follower {
             block_interval_ms: delivered.epoch.parameters.block_interval_ms,
             ordered_bytes: 0,
             peers: Vec::new(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stockade_sync::FollowerNeeds;
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+
+    #[test]
+    fn pins_the_expired_blocks_that_a_caller_needs() {
+        let epochs = TestGroup::new(4).epochs;
+        let mut follower = Follower::start(epochs, RecoveredState::default(), std::iter::empty()).unwrap();
+        let stored = StoredHistory {
+            held_ranges: (820..=1_000).into(),
+            expired_height: 900,
+            min_pinned_height: 800,
+            ..StoredHistory::default()
+        };
+        // Each row has the time in seconds, the stated height, whether space is spare, and the expected pin.
+        for (time_s, stated_height, has_spare_space, expected) in [
+            (0, None, true, Some(820)),
+            (20, None, true, None),
+            (21, Some(850), true, Some(850)),
+            (22, Some(1), true, Some(800)),
+            (23, Some(850), false, None),
+            (24, None, true, Some(850)),
+            (200, None, true, None),
+        ] {
+            let now = Now { instant: Instant::default() + Duration::from_secs(time_s), unix_ms: 0 };
+            let mut needs = FollowerNeeds::default();
+            if stated_height.is_some() {
+                needs.add_statement(1, stated_height, None);
+            }
+            for input in [
+                StorageInput::History(stored.clone()),
+                StorageInput::SpareSpace(has_spare_space),
+                StorageInput::FollowerNeeds(needs),
+            ] {
+                follower.handle_input(now, Input::Storage(input));
+            }
+            assert_eq!(follower.get_pinned_height(), expected, "time_s={time_s}");
         }
     }
 }

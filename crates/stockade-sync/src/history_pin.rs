@@ -15,7 +15,7 @@ use crate::{
 };
 
 #[derive(Debug, Default)]
-pub(crate) struct HistoryPin {
+pub struct HistoryPin {
     /// The lowest heights that were stated in the previous period, and in the current one.
     stated_heights: [Option<u64>; 2],
     period_started_at: Instant,

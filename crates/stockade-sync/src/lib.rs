@@ -35,6 +35,7 @@ pub use history::{
     BlockContent, BlockRequest, DiskQuery, DiskReport, FetchedBlock, HistoryFetcher, HistoryPosition,
     MAX_HEADERS_PER_RESPONSE, Purpose, StoredHistory, build_history_response,
 };
+pub use history_pin::HistoryPin;
 pub use inventory::{
     Inventory, MAX_STATED_RANGES, PeerInventory, SnapshotOffer, SnapshotPolicy, SnapshotUse, SpaceReport,
 };

@@ -367,6 +367,7 @@ impl EventLoop {
         self.upstream.awaited_result_height.send_replace(result_height);
         replace_if_changed(&self.upstream.needed_snapshot_height, self.follower.get_needed_snapshot_height());
         let height = height.min(self.service.get_first_replayed_height());
+        let height = height.min(self.follower.get_pinned_height().unwrap_or(u64::MAX));
         self.service.execute_output(ServiceOutput::AllowPruning { height }, &self.writer);
         if self.is_space_low {
             // Its checkpoint is appended only after the status below has told the API that entries are restored.

@@ -116,7 +116,12 @@ impl ServiceHost {
         reader: Reader,
         notifier: &Notifier,
     ) -> Result<Self, ServiceSetupError> {
-        if identity.0.is_none() && reader.get_final_height() == 0 {
+        // Damage can set the final height of an existing log back to 0.
+        let log_height = match is_bug_planted("damaged_log_counts_as_new") {
+            true => reader.get_final_height(),
+            false => reader.get_stored_height(),
+        };
+        if identity.0.is_none() && log_height == 0 {
             super::mark_service_unchecked(&config.data_directory)?;
         }
         let service = Service::from_config(config, identity.0.map(|_| config.replica), embedded, &reader)?;

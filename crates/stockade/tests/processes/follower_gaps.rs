@@ -211,7 +211,7 @@ fn follower_fills_a_gap_without_the_batches_that_a_source_repeats() {
     let options = [MOCK, FOLLOWER].map(|id| format!("--upstream {}", group.get_address(id)));
     group.start_follower(SECOND_FOLLOWER, &options.join(" "));
     wait_until("the gap is filled", || fetch_status_number(&group, SECOND_FOLLOWER, "first_height") == 1);
-    assert!(!mock.first_heights.lock().unwrap().is_empty(), "the mock was not asked for the gap");
+    assert!(mock.falsified_response_count.load(Ordering::Relaxed) > 0, "the mock served no falsified record");
     let heights = 1..=fetch_status_number(&group, SECOND_FOLLOWER, "height");
     assert_eq!(
         count_batches(&group, SECOND_FOLLOWER, heights.clone()),

@@ -460,10 +460,14 @@ fn follower_with_retention_repairs_the_replay_range_of_its_only_checkpoint() {
     assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
     let message_id: Digest = reply["message_id"].as_str().unwrap().parse().unwrap();
     assert!(damage_pattern(&group, FOLLOWER, &message_id.0) > 0);
+    // The first height that a service reports deletes it.
+    let marker_path = group.get_path().join(format!("replica-{FOLLOWER}/data/unchecked-service.json"));
+    fs::remove_file(&marker_path).unwrap();
     group.launch_follower(FOLLOWER, "--config settings.toml");
     wait_until("the follower has restarted from its checkpoint", || {
         read_log(&group, FOLLOWER).contains("is usable again")
     });
+    assert!(!marker_path.exists(), "the follower took its damaged log for a new one");
     wait_until_served(&group, FOLLOWER, &group.save_message(0, &create_request(b"after the repair")));
     assert!(
         group.get(FOLLOWER, "/v1/status").1["held_ranges"][0][0].as_u64() > Some(1),

@@ -73,6 +73,8 @@ pub struct MockUpstream {
     pub refused_heights: Arc<Mutex<Range<u64>>>,
     /// Of each request for blocks below the follower's head.
     pub first_heights: Arc<Mutex<Vec<u64>>>,
+    /// The responses to such requests that `record_falsification` has changed.
+    pub falsified_response_count: Arc<AtomicUsize>,
     page_count: Arc<AtomicUsize>,
     /// The responses to requests for certificates and for results.
     result_responses: Arc<Mutex<[Vec<u8>; 2]>>,
@@ -132,19 +134,23 @@ impl Replication for MockUpstream {
         let to_status =
             |failure: stockade_client::ReplicaFailure| Status::unavailable(failure.detail.to_string());
         let mut stream = self.client.subscribe_blocks(source, heights.clone()).await.map_err(to_status)?;
-        let (mut blocks, mut parent_batches) = (BTreeMap::new(), Vec::new());
+        let (mut blocks, mut true_blocks, mut parent_batches) =
+            (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for height in heights {
             let mut block = stream.receive_block().await.map_err(to_status)?;
-            let mut encodings = block.batches.iter().map(|batch| batch.encoding.clone()).collect();
-            falsify(&mut block.record, &mut encodings, &parent_batches);
-            blocks.extend(
-                (!refused_heights.contains(&height)).then(|| (height, (Arc::new(block.record), encodings))),
-            );
-            parent_batches = block.batches;
+            if !refused_heights.contains(&height) {
+                let mut encodings = Vec::from_iter(block.batches.iter().map(|batch| batch.encoding.clone()));
+                true_blocks.insert(height, (Arc::new(block.record.clone()), encodings.clone()));
+                falsify(&mut block.record, &mut encodings, &parent_batches);
+                blocks.insert(height, (Arc::new(block.record), encodings));
+            }
+            parent_batches.extend(block.batches);
         }
-        Ok(Response::new(proto::ReplicationResponse {
-            body: request.read_response(&MockHistory(blocks)).into(),
-        }))
+        let body = request.read_response(&MockHistory(blocks));
+        if body != request.read_response(&MockHistory(true_blocks)) {
+            self.falsified_response_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(Response::new(proto::ReplicationResponse { body: body.into() }))
     }
 
     async fn get_inventory(
@@ -214,6 +220,7 @@ pub fn start_mock(
         record_falsification: Arc::new(Mutex::new(|_, _, _| ())),
         member_address: format!("http://{}", group.get_address(source)),
         falsification: Arc::new(Mutex::new(falsification)),
+        falsified_response_count: Arc::default(),
         page_count: Arc::default(),
         refused_heights: Arc::default(),
         first_heights: Arc::default(),
