@@ -21,6 +21,9 @@ SETTINGS = [
     "snapshots.retention_s=0",
     "snapshots.segment_bytes=1048576",
 ]
+# Hosts that are short of CPU lengthen the block interval as far as one block can carry the provisioned rate. That is
+# 100 ms at the default capacity, and 20 ms at a capacity that equals that rate. The tests need up to 1,024 blocks.
+PARAMETERS = ["block_interval_ms=5", "capacity_bytes_per_s=4500000"]
 
 
 class PruningGroup(Group):
@@ -98,7 +101,8 @@ class PruningGroup(Group):
 @pytest.fixture
 def group() -> Iterator[PruningGroup]:
     options = [part for setting in SETTINGS for part in ("--set", setting)]
-    with PruningGroup("--parameter", "block_interval_ms=5", *options) as group:
+    options += [part for parameter in PARAMETERS for part in ("--parameter", parameter)]
+    with PruningGroup(*options) as group:
         yield group
 
 
