@@ -4,8 +4,8 @@ Found by a model tester. A step from a light load got `busy` although the servic
 
 **Cause.** A replica decided at once, by an estimate that only the load itself could correct. Blocks of one message overestimate the time per message, and no block gave no estimate.
 
-**Fix.** A service that has applied no message states 25 ms. In the first 2 s of a shortage, a replica defers the excess, and admits it as the estimate rises. A member's unordered messages are limited to what the leader orders at once, and its share counts the proposed blocks.
+**Fix.** A service that has applied no message states 25 ms. In the first 2 s and four round trips of a shortage, a replica defers the excess, and admits it as the estimate rises. A member's unordered messages are limited to what the leader orders at once, and its share counts the proposed blocks.
 
 **Tests.** `burst_before_the_first_message_leaves_the_services_current`, `excess_of_a_sudden_load_is_deferred_before_it_is_refused`, `simultaneous_bursts_at_all_members_wait_for_a_few_seconds`.
 
-**Cost.** At the start of a real overload, `busy` takes up to 2 s. The first burst after a start of the group waits for one measurement. Services that take far more than 25 ms still lag after that burst: by 160 messages.
+**Cost.** At the start of a real overload, `busy` takes that long. The first burst after a start of the group waits for one measurement: a model tester measured 1.2 instead of 0.6 s for 400 messages at round trips of 100 ms. Without the four round trips, 310 of them were refused at 500 ms. Services that take far more than 25 ms still lag after that burst: by 160 messages.

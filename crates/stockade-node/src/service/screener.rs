@@ -22,10 +22,22 @@ const MAX_SCREENED_BYTES: usize = 8 << 20;
 const BUSY: Admission =
     Admission::Busy { cause: BusyCause::Service, retry_after: Duration::from_millis(200) };
 
-/// The services measure the first messages of a sudden load, and the members learn the result, within this time.
-const MAX_SHORTAGE_DEFERRAL: Duration = Duration::from_secs(2);
+/// The services measure the first messages of a sudden load, and the members learn the result, within this time and
+/// [`DEFERRAL_ROUND_TRIPS`], each of which counts up to [`MAX_ROUND_TRIP_MS`].
+const SHORTAGE_DEFERRAL: Duration = Duration::from_secs(2);
+const DEFERRAL_ROUND_TRIPS: u32 = 4;
+const MAX_ROUND_TRIP_MS: f64 = 1_000.0;
 
-/// A period in which submissions exceed the replica's share, without a pause of [`MAX_SHORTAGE_DEFERRAL`].
+/// `f` members cannot raise the median above a correct member's round trip.
+fn get_median_round_trip(now: Now, protocol: &impl Protocol) -> Duration {
+    let peers = protocol.get_status(now).peers;
+    let mut times_ms: Vec<_> =
+        peers.iter().map(|peer| peer.round_trip_ms.min(MAX_ROUND_TRIP_MS) as u64).collect();
+    times_ms.sort_unstable();
+    Duration::from_millis(times_ms.get(times_ms.len() / 2).copied().unwrap_or(0))
+}
+
+/// A period in which submissions exceed the replica's share, without a pause of [`SHORTAGE_DEFERRAL`].
 ///
 /// A light load overestimates the time per message, so a shortage may end once its first messages are measured. One that
 /// outlasts the deferral is an overload, in which a queue would only add latency.
@@ -37,11 +49,15 @@ struct Shortage {
 
 impl Shortage {
     /// Returns whether the excess is deferred.
-    fn record_excess(&mut self, now: stockade_types::Instant) -> bool {
+    fn record_excess(
+        &mut self,
+        now: stockade_types::Instant,
+        get_round_trip: impl FnOnce() -> Duration,
+    ) -> bool {
         if now >= self.end {
-            self.deferral_end = now + MAX_SHORTAGE_DEFERRAL;
+            self.deferral_end = now + SHORTAGE_DEFERRAL + DEFERRAL_ROUND_TRIPS * get_round_trip();
         }
-        self.end = now + MAX_SHORTAGE_DEFERRAL;
+        self.end = self.deferral_end.max(now + SHORTAGE_DEFERRAL);
         self.is_deferring(now)
     }
 
@@ -98,7 +114,7 @@ impl Screener {
         if self.send_allowed_messages(now, &mut screening, (protocol, api)) {
             return;
         }
-        match self.shortage.record_excess(now.instant) {
+        match self.shortage.record_excess(now.instant, || get_median_round_trip(now, protocol)) {
             true => self.deferred.push_back(screening),
             false => self.answer_messages(now, screening, (protocol, api)),
         }
@@ -165,7 +181,9 @@ impl Screener {
     ) {
         self.screened_count -= screening.messages.len();
         let allowance = protocol.count_service_allowance(screening.precedence);
-        if allowance < screening.judged_count && self.shortage.record_excess(now.instant) {
+        if allowance < screening.judged_count
+            && self.shortage.record_excess(now.instant, || get_median_round_trip(now, protocol))
+        {
             let head = screening.take_first_messages(allowance);
             self.deferred.push_back(std::mem::replace(&mut screening, head));
         }
@@ -209,8 +227,10 @@ mod tests {
     fn only_the_start_of_a_shortage_defers_messages() {
         let mut shortage = Shortage::default();
         let results = [10, 11, 12, 13, 14, 17].map(|time_s| {
-            shortage.record_excess(stockade_types::Instant::default() + Duration::from_secs(time_s))
+            shortage.record_excess(stockade_types::Instant::default() + Duration::from_secs(time_s), || {
+                Duration::from_millis(250)
+            })
         });
-        assert_eq!(results, [true, true, false, false, false, true]);
+        assert_eq!(results, [true, true, true, false, false, true]);
     }
 }
