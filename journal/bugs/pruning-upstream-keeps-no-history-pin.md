@@ -9,3 +9,9 @@ Found by a model tester, before a release. An archive follower on a link of abou
 **Cost.** As at a member, any reader can make a follower keep up to twice `retention_s` while it has spare space.
 
 **Test.** `pins_the_expired_blocks_that_a_caller_needs`, which fails with `follower_ignores_stated_heights` planted. No test of the project covers the event loop's use of the pin.
+
+**A retracted statement.** In one of two reruns the upstream pruned early. By reading, one failed call drops a source's inventory, and the next statement then omits the blocks that only this source holds.
+An archive now states its first missing height to a source whose inventory it lacks (`request_to_a_source_without_an_inventory_states_the_first_missing_height`). The pin then lasted for twice `retention_s` in three runs of three.
+
+**Open.** On that link the head leaves the gap less than half the log's rate, so the pin ends first: an optimized build lost 169 of 864 messages (the build before the regression about 245), and unoptimized ones on a loaded machine 242 to 372 of about 850.
+A pause of the head for such a gap was not tried.

@@ -52,6 +52,13 @@ fn convert_inventory(inventory: &stockade_client::Inventory) -> Option<Inventory
     })
 }
 
+fn update_pin(upstream: &Upstream, history: &FollowerHistory) {
+    let group_height = upstream.get_confirmed_block().map_or(0, |block| block.height);
+    let height = history.find_first_needed_height(group_height, *upstream.awaited_result_height.borrow());
+    let height = height.filter(|_| upstream.is_archive);
+    upstream.pins.send_if_modified(|pins| std::mem::replace(&mut pins.first_needed_height, height) != height);
+}
+
 async fn run_reconciler(
     upstream: &Arc<Upstream>,
     events: mpsc::UnboundedSender<CatchUpEvent>,
@@ -65,11 +72,10 @@ async fn run_reconciler(
         tokio::select! {
             Ok(()) = stored_updates.changed() => {
                 history.set_stored_history(stored_updates.borrow_and_update().clone());
-                let group_height = upstream.get_confirmed_block().map_or(0, |block| block.height);
-                let height = history.find_first_needed_height(group_height, *upstream.awaited_result_height.borrow());
-                let height = height.filter(|_| upstream.is_archive);
-                upstream.pins.send_if_modified(|pins| std::mem::replace(&mut pins.first_needed_height, height) != height);
+                update_pin(upstream, &history);
             }
+            // The code below takes the inventories.
+            Ok(()) = inventories.changed() => inventories.mark_changed(),
             Some(report) = reports.recv() => history.handle_report(&epochs, report),
             response = fetcher.receive_response() => {
                 let outcome = match (response.request, &response.body) {
@@ -96,6 +102,7 @@ async fn run_reconciler(
                     inventories.get(&source).and_then(|stated| convert_inventory(stated)),
                 );
             }
+            update_pin(upstream, &history);
         }
         fetcher.set_needs(if upstream.is_confirmed() {
             history.collect_needs(get_now(), &epochs)

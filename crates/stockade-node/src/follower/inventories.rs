@@ -10,7 +10,8 @@ use std::{
 };
 
 use stockade_client::{Inventory, proto::InventoryRequest};
-use stockade_types::ReplicaId;
+use stockade_sync::StoredHistory;
+use stockade_types::{HeightRanges, ReplicaId};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until, timeout},
@@ -21,6 +22,24 @@ use super::upstream::Upstream;
 /// How long the remaining sources are awaited once a quorum of members has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The height in `pins` covers only what the known inventories list. A source without one may hold any missing block, and
+/// would prune it after one failed call.
+fn include_missing_blocks(mut pins: InventoryRequest, stored: &StoredHistory) -> InventoryRequest {
+    let missing_ranges = HeightRanges::from(1..=stored.final_height).compute_difference(&stored.held_ranges);
+    pins.first_needed_height =
+        pins.first_needed_height.into_iter().chain(missing_ranges.get_first_height()).min();
+    pins
+}
+
+fn create_request(upstream: &Upstream, source: ReplicaId) -> InventoryRequest {
+    let has_inventory = upstream.inventories.borrow().contains_key(&source);
+    let pins = *upstream.pins.borrow();
+    match upstream.is_archive && !has_inventory {
+        true => include_missing_blocks(pins, &upstream.stored_history.borrow()),
+        false => pins,
+    }
+}
 
 /// Keeps at most one call open per source. A source that does not answer loses its inventory, so that nothing waits for it.
 pub async fn poll_inventories(upstream: Arc<Upstream>) {
@@ -33,8 +52,8 @@ pub async fn poll_inventories(upstream: Arc<Upstream>) {
             .inventories
             .send_modify(|inventories| inventories.retain(|source, _| sources.contains(source)));
         for source in sources.into_iter().filter(|&source| asked_sources.insert(source)) {
-            let client = upstream.client.clone();
-            calls.spawn(async move { (source, client.get_inventory(source, pins).await) });
+            let (client, request) = (upstream.client.clone(), create_request(&upstream, source));
+            calls.spawn(async move { (source, client.get_inventory(source, request).await) });
         }
         // A new pin must not wait for the next interval.
         let has_new_pin = |newest: &InventoryRequest| {
@@ -65,8 +84,8 @@ pub struct Inventories {
 impl Inventories {
     pub async fn fetch_from_sources(upstream: &Upstream) -> Self {
         let start_call = |source| {
-            let (client, pins) = (upstream.client.clone(), *upstream.pins.borrow());
-            async move { Some((source, client.get_inventory(source, pins).await.ok()?)) }
+            let (client, request) = (upstream.client.clone(), create_request(upstream, source));
+            async move { Some((source, client.get_inventory(source, request).await.ok()?)) }
         };
         let calls = upstream.list_sources().into_iter().map(start_call).collect();
         let mut inventories = Self { answers: BTreeMap::new(), calls };
@@ -85,5 +104,25 @@ impl Inventories {
     pub async fn receive_answer(&mut self) -> bool {
         let result = self.calls.join_next().await;
         result.map(|result| self.answers.extend(result.ok().flatten())).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_to_a_source_without_an_inventory_states_the_first_missing_height() {
+        for (held_ranges, height, expected) in [
+            (vec![1..=900], None, None),
+            (vec![1..=23, 511..=900], None, Some(24)),
+            (vec![1..=23, 511..=900], Some(500), Some(24)),
+            (vec![1..=23, 511..=900], Some(7), Some(7)),
+        ] {
+            let held_ranges = HeightRanges::from_iter(held_ranges);
+            let stored = StoredHistory { final_height: 900, held_ranges, ..StoredHistory::default() };
+            let pins = InventoryRequest { first_needed_height: height, ..Default::default() };
+            assert_eq!(include_missing_blocks(pins, &stored).first_needed_height, expected);
+        }
     }
 }
