@@ -373,6 +373,8 @@ fn result_survives_a_lost_response_at_every_member_of_a_service_that_refuses_an_
         counters.group.save_message(0, &"x".repeat(10_000));
         get_timestamp_ms() > end_timestamp_ms
     });
+    // A start delays pruning for an archive, so the members first get that chance without one.
+    (0..3).for_each(|_| counters.wait_for_snapshots_above_results(0..4));
     (0..4).for_each(|replica| counters.start_node(replica));
     (0..2).for_each(|_| counters.wait_for_snapshots_above_results(0..4));
     for replica in 0..4 {
