@@ -49,3 +49,21 @@ A further comparison had `900c968f`, and all of its runs were valid. The ratio o
 | `withholding` for 37 s: the worst entry replica's ratio to the time before the attack | 1.05, 1.04, 1.03 | 1.03, 1.03, 1.04 |
 | `saturation13`: saved of 400,000 messages/s | 283,024; 376,402; 386,208 | 351,765; 392,049; 370,697 |
 | Its peak RSS in MiB | 348, 423, 409 | 381, 396, 738, which is not explained |
+
+## With the followers' reconciler, the digests of results and signed answers
+
+`c38830c9` against `0b23896e`, in three alternating runs each on 32 idle cores. All were valid but the release's third of `overload_at_defaults`.
+
+| | `0b23896e` | `c38830c9` |
+|---|---|---|
+| `wan40` for 25 s: p99 in ms | 268, 268, 268 | 268, 268, 268 |
+| Cores per replica | 0.149, 0.147, 0.146 | 0.154, 0.153, 0.155 |
+| `filler` with 13 members for 30 s: the worst entry replica's ratio | 1.076, 1.076, 1.100 | 1.080, 1.092, 1.092 |
+| `overload_at_defaults`: saved/s in the overload | 72,923; 72,492; 72,738 | 72,908; 72,442; 72,589 |
+| Its recovery in s | 3, 2, 3 | 3, 3, 2 |
+| Its cores per replica | 0.459, 0.437, 0.434 | 0.482, 0.471, 0.484 |
+| `saturation13`: saved of 400,000 messages/s, which fails in every run | 261,439; 386,943; 387,586 | 338,190; 367,682; 386,229 |
+| Its peak RSS in MiB | 341, 371, 416 | 396, 616, 412 |
+
+The round's fixes together cost 5% more CPU at the reference load, and 10% in an overload. Neither that nor the peak of 616 MiB is traced. None of these runs has a service.
+On four shared cores, in invalid runs, `overload_at_defaults` saved 14,000 to 20,000 messages/s against the release's 52,000 to 55,000. The idle machine does not test that.

@@ -366,6 +366,9 @@ impl EventLoop {
             service.held_results.as_ref().and_then(|held| self.find_awaited_result_height(held));
         self.upstream.awaited_result_height.send_replace(result_height);
         replace_if_changed(&self.upstream.needed_snapshot_height, self.follower.get_needed_snapshot_height());
+        // A record that the service needs and only one holder has supplied is confirmed by a replay from height 1.
+        let height =
+            if reader.get_unconfirmed_ranges().find_next_height(height).is_some() { 1 } else { height };
         let height = height.min(self.service.get_first_replayed_height());
         let height = height.min(self.follower.get_pinned_height().unwrap_or(u64::MAX));
         self.service.execute_output(ServiceOutput::AllowPruning { height }, &self.writer);
