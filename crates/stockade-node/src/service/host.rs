@@ -269,9 +269,9 @@ impl ServiceHost {
         let height = find_first_needed_height(attachment.progress.get_applied_height(), &manifests, &history);
         let missed_results = lock(&attachment.progress.health).missed_results.clone();
         // No replay passes a gap in the log.
-        let pinned_height = missed_results.map(|missed| missed.first_replayed_height).filter(|&height| {
-            has_spare_space && history.first_height <= height && !is_bug_planted("missed_results_are_pruned")
-        });
+        let pinned_height = missed_results
+            .map(|missed| missed.first_replayed_height)
+            .filter(|&height| has_spare_space && history.first_height <= height);
         let height = height.min(pinned_height.unwrap_or(u64::MAX));
         protocol.handle_input(now, Input::Service(ServiceInput::FirstNeededHeight(height)));
         attachment.refresh_status(now, protocol, status)
